@@ -1,10 +1,22 @@
 //! The API's view of a master state.
 
 use bytes::Bytes;
-use rubicon_master::{MasterState, StateProof};
+use rubicon_master::{MasterState, STALE_MASTER_REF_MS, ShardEntry, StateProof};
 use rubicon_types::encode;
 
 use crate::proto::{MasterSummary, ShardSummary};
+
+/// A `master_ref` counts as standing still once it is this far below the master block that lists its header.
+const STALLED_LAG_BLOCKS: u64 = 10;
+
+/// Whether the shard's last block lacked inbound data. A shard that works through a backlog also
+/// has an old `master_ref`, but executes messages.
+fn is_queue_stalled(state: &MasterState, entry: &ShardEntry) -> bool {
+    let header = &entry.header;
+    header.internal_count == 0
+        && entry.finalized_at.saturating_sub(header.master_ref) >= STALLED_LAG_BLOCKS
+        && (state.clock).is_older_than(header.master_ref, 2 * STALE_MASTER_REF_MS)
+}
 
 impl MasterSummary {
     /// Summarizes `state`, with each shard's encoded header if `includes_headers`.
@@ -22,6 +34,7 @@ impl MasterSummary {
             internal_count: entry.header.internal_count,
             is_congested: entry.header.progress.is_shard_congested
                 || !entry.header.progress.congested_accounts.is_empty(),
+            is_queue_stalled: is_queue_stalled(state, entry),
             header: if includes_headers {
                 encode(&entry.header).into()
             } else {

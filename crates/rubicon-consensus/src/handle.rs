@@ -7,6 +7,7 @@ use rubicon_master::{
     Readiness, RunId, StateProof, SyncStatement, VoteSigner,
 };
 use rubicon_network::Channel;
+use rubicon_runtime::Priority;
 use rubicon_store::Store;
 use rubicon_types::{
     ConfigError, Epoch, Header, MemberSet, NodeId, SecretKey, ShardSet, SignedConfigChange, encode,
@@ -223,6 +224,17 @@ impl MasterChain {
             let fetch = handle.run_in_epoch(|chain| history::fetch_block(chain, height));
             handle.chain.runtime.timeout(timeout, fetch).await?
         }
+    }
+
+    /// Whether the log has a record of the block at `height` that is not known to be damaged.
+    pub fn is_stored(&self, height: u64) -> bool {
+        self.chain.is_stored(height)
+    }
+
+    /// Verifies an untrusted `block` from up to the latest final height, and returns whether it was stored.
+    pub async fn import_block(&self, block: Arc<FinalMasterBlock>) -> bool {
+        let import = |chain| history::import_block(chain, block.clone(), Priority::Background);
+        block.block.height <= self.chain.get_height() && self.run_in_epoch(import).await.is_some()
     }
 
     /// Starts the votes of a verifier process. Call it once.

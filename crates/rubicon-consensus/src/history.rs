@@ -106,6 +106,16 @@ async fn request_block(
         .request(peer, Channel::Provider, request, FETCH_TIMEOUT)
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
+    import_block(chain, block, priority).await
+}
+
+/// Verifies the untrusted `block`, whose height must not be above the head's, and stores it.
+pub(crate) async fn import_block(
+    chain: Arc<Chain>,
+    block: Arc<FinalMasterBlock>,
+    priority: Priority,
+) -> Option<Arc<FinalMasterBlock>> {
+    let node = &chain.node;
     let verifier = node.members.finality.clone();
     let verified = node
         .runtime
@@ -117,8 +127,8 @@ async fn request_block(
     })
 }
 
-/// Starts downloading the retained blocks that the log lacks, newest first, so that replacing the
-/// validators' disks one after another loses no history.
+/// Starts downloading the retained blocks that the log lacks, newest first, so that the validator
+/// can serve recent ones. Readiness does not wait for this.
 pub(crate) fn start_backfill(chain: &Arc<Chain>) {
     let runtime = &chain.node.runtime;
     let chain = Arc::clone(chain);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use rubicon_archive::{Archive, Archiver};
+use rubicon_archive::{Archive, ArchiveReader, Archiver};
 use rubicon_engine::Application;
 use rubicon_runtime::Runtime;
 
@@ -23,11 +23,17 @@ pub(crate) fn start_archiver(
     setup: &NodeSetup,
 ) -> Result<Service> {
     let archive = (setup.open_archive()?).expect("NodeSetup requires an archiver's archive");
+    let (network, genesis) = (
+        setup.bind_network(runtime)?,
+        Arc::new(setup.genesis.clone()),
+    );
+    let reader = ArchiveReader::new(application.clone(), archive.clone(), genesis.clone());
+    rubicon_replica::start_archive_provider(runtime, &network, reader);
     let archiver = Archiver::start(
         application,
         runtime.clone(),
-        setup.bind_network(runtime)?,
-        Arc::new(setup.genesis.clone()),
+        network,
+        genesis,
         Arc::new(setup.topology.clone()),
         archive,
         setup.config.create_genesis_loader(),

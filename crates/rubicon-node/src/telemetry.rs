@@ -65,7 +65,9 @@ pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
     for shard in node.replicas.handles() {
         let (status, missing) = (
             shard.watch_status().borrow().clone(),
-            shard.get_missing_slice(),
+            shard
+                .get_missing_slice()
+                .and_then(|slice| slice.source_block),
         );
         let header = &state.shards[shard.shard().index()].header;
         let progress = &header.progress;
@@ -98,11 +100,11 @@ pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
             ),
             (
                 "rubicon_missing_slice_source_shard",
-                missing.map_or(-1.0, |slice| f64::from(slice.source_shard.0)),
+                missing.map_or(-1.0, |(shard, _)| f64::from(shard.0)),
             ),
             (
                 "rubicon_missing_slice_source_height",
-                missing.map_or(0.0, |slice| slice.source_height as f64),
+                missing.map_or(0.0, |(_, height)| height as f64),
             ),
         ];
         for (name, value) in gauges {

@@ -39,7 +39,7 @@ pub struct ShardStatus {
     pub is_storage_full: bool,
     /// Whether this verifier may lack unarchived blocks that its peers keep. It votes meanwhile.
     pub lacks_history: bool,
-    /// Whether the replica has, since its last sync, obtained every outgoing slice that is still needed.
+    /// Whether the disk holds the state, and a verified copy of every outgoing slice that is still needed.
     pub has_outgoing_slices: bool,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
@@ -108,6 +108,21 @@ impl ShardContext {
 
     pub fn final_height(&self) -> u64 {
         self.status.borrow().final_height
+    }
+
+    /// Fails, with the reason, unless the disk holds all that the chain still needs of this replica.
+    pub fn check_stored_data(&self) -> Result<(), String> {
+        self.process.check_master_blocks()?;
+        let (shard, status) = (self.id, self.status.borrow());
+        if !status.has_outgoing_slices {
+            return Err(format!(
+                "storing the state and the outgoing slices of shard {shard}"
+            ));
+        }
+        match status.lacks_history {
+            true => Err("copying the blocks that are not archived yet".into()),
+            false => Ok(()),
+        }
     }
 
     /// The number of final blocks that the local state lacks.

@@ -7,8 +7,9 @@
 //! |---|---|
 //! | `driver` | Runs the state machine, and its actions in `chain`, `fetch`, `signatures`, `snapshot` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
-//! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments |
+//! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
 //!
+//! `master_blocks` verifies and repairs the master blocks that any shard may still read.
 //! `router` feeds the drivers from the network, and `server` answers peers' requests. `archival`
 //! serves archivers and indexers, and keeps what is not archived yet. Requests for old data wait in `service`.
 //!
@@ -16,6 +17,7 @@
 //! simulator.
 
 mod archival;
+mod archive_provider;
 mod backlog;
 mod batch;
 mod batch_collection;
@@ -35,8 +37,10 @@ mod handle;
 mod holders;
 mod inbound;
 mod intake;
+mod master_blocks;
 mod mempool;
 mod offline;
+mod outbox;
 mod peer_health;
 mod peers;
 mod prepared_block;
@@ -49,6 +53,7 @@ mod replicas;
 mod retention;
 mod retention_rules;
 mod router;
+mod scrub_timer;
 mod segments;
 mod server;
 mod service;
@@ -57,6 +62,7 @@ mod signatures;
 mod slices;
 mod snapshot;
 
+pub use archive_provider::start_archive_provider;
 pub use batch::{BatchCodec, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use block_cache::FinalBlock;
 pub use blocks::ReadError;

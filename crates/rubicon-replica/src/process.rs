@@ -33,6 +33,15 @@ impl EpochKeys {
     }
 }
 
+/// The result of the last check of the master blocks that a shard may still read.
+#[derive(Clone, Copy)]
+pub(crate) enum MasterCoverage {
+    /// The block at this height is missing, unread or not durable.
+    UnverifiedFrom(u64),
+    /// All were intact and durable when this was the final height.
+    VerifiedTo(u64),
+}
+
 pub(crate) struct Process {
     pub config: ReplicaConfig,
     pub chain_id: Hash,
@@ -42,6 +51,7 @@ pub(crate) struct Process {
     pub has_archive: bool,
     /// Whether this is a verifier of a chain with an archive.
     pub keeps_history: bool,
+    pub master_coverage: Mutex<MasterCoverage>,
     pub backlog: Backlog,
     pub service: ServiceQueue,
     /// Limits the snapshots that are downloaded at once.
@@ -59,6 +69,7 @@ impl Process {
         Self {
             has_archive: !archivers.is_empty(),
             keeps_history: config.is_verifier() && !archivers.is_empty(),
+            master_coverage: Mutex::new(MasterCoverage::UnverifiedFrom(1)),
             backlog: Backlog::default(),
             service: ServiceQueue::new(config.runtime.clone(), archivers),
             capacity: Capacity::start(&config),
@@ -90,6 +101,29 @@ impl Process {
             .get_placements()
             .get(&self.network.local_id()))
         .cloned()
+    }
+
+    /// Fails, with the reason, unless the log holds every master block that a shard may still read.
+    pub fn check_master_blocks(&self) -> Result<(), String> {
+        match self.find_unverified_master_height() {
+            Some(height) => Err(format!(
+                "copying master block {height}, which a shard may still read"
+            )),
+            None => Ok(()),
+        }
+    }
+
+    /// The lowest master height that a shard may still read, and whose block is not known to be intact here.
+    fn find_unverified_master_height(&self) -> Option<u64> {
+        let (state, coverage) = (self.master.get_state(), *self.master_coverage.lock());
+        let list_heights = |first: u64| first.max(state.retain_from_master_height())..=state.height;
+        match coverage {
+            MasterCoverage::UnverifiedFrom(height) => list_heights(height).next(),
+            // A checkpoint from a peer leaves a gap.
+            MasterCoverage::VerifiedTo(height) => {
+                list_heights(height + 1).find(|height| !self.master.is_stored(*height))
+            }
+        }
     }
 
     pub fn read_clocks(&self) -> Now {

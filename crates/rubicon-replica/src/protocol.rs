@@ -46,6 +46,20 @@ pub enum Request {
         /// The offset of the chunk.
         offset: u64,
     },
+    /// Final master blocks, from a replica or an archiver: `Vec<FinalMasterBlock>`, for a prefix of `heights`.
+    MasterBlocks {
+        /// Their heights.
+        heights: Vec<u64>,
+    },
+    /// One slice, from an archiver: [`CompactSlice`].
+    ArchivedSlice {
+        /// The master block that lists the source block.
+        master_height: u64,
+        /// The shard and height of the source block.
+        source_block: (ShardId, u64),
+        /// The shard that the slice is addressed to.
+        destination: ShardId,
+    },
 }
 
 /// The answer to a [`Request`].

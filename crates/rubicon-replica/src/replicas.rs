@@ -13,11 +13,12 @@ use crate::{
     blocks::BlockStore,
     chain::SharedChain,
     config::{ReplicaConfig, ReplicaRole},
-    context::{ShardMap, ShardStatus},
+    context::ShardMap,
     driver::{Driver, Message, VotePath},
     faults::SliceFault,
     handle::ShardHandle,
     inbound::Inbound,
+    master_blocks::keep_master_blocks,
     process::Process,
     retention, router, server,
     signatures::SignatureChecks,
@@ -91,6 +92,7 @@ impl<A: Application> Replicas<A> {
         );
         router::start(&process, replicas.mailboxes.subscribe(), owner_events);
         (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
+        (process.runtime).spawn("master_blocks", keep_master_blocks(process.clone()));
         process.runtime.spawn("placement", async move {
             while topology.changed().await.is_ok() {
                 follower.update_shards(&[]);
@@ -186,14 +188,14 @@ impl<A: Application> Replicas<A> {
     }
 
     /// This process's shards in the next epoch that it could serve now. A shard that it gains also
-    /// needs its outgoing slices and its unarchived blocks, so that the leaving members can stop.
+    /// needs all the data that readiness requires, so that the leaving members can stop.
     pub fn list_prepared_shards(&self) -> ShardSet {
         let Some(placement) = self.process.get_placement() else {
             return ShardSet::default();
         };
         let is_prepared = |handle: &&ShardHandle<A>| {
             let (shard, status) = (handle.shard(), handle.watch_status().borrow().clone());
-            let has_all_data = status.has_outgoing_slices && !status.lacks_history;
+            let has_all_data = handle.chain.blocks.check_stored_data().is_ok();
             placement.next_shards.contains(shard)
                 && status.is_synced
                 && handle.chain.blocks.compute_lag() <= MAX_CURRENT_LAG_BLOCKS
@@ -206,19 +208,20 @@ impl<A: Application> Replicas<A> {
             .collect()
     }
 
-    /// Fails, with the reason, until every shard has caught up and has its unarchived blocks.
+    /// Fails, with the reason, until every shard has caught up, and the disk holds all that the chain
+    /// still needs of this process. Another process's disk may then be replaced.
     pub fn check_readiness(&self) -> Result<(), String> {
-        let find_shard = |condition: fn(&ShardStatus) -> bool| {
-            let is_match = |handle: &&ShardHandle<A>| condition(&handle.watch_status().borrow());
-            self.handles().iter().find(is_match).map(ShardHandle::shard)
-        };
-        if let Some(shard) = find_shard(|status| !status.is_synced) {
-            return Err(format!("catching up with shard {shard}"));
+        let shards = self.stores.borrow().clone();
+        if let Some(shard) = shards
+            .values()
+            .find(|shard| !shard.status.borrow().is_synced)
+        {
+            return Err(format!("catching up with shard {}", shard.id));
         }
-        match find_shard(|status| status.lacks_history) {
-            Some(_) => Err("copying the blocks that are not archived yet".into()),
-            None => Ok(()),
-        }
+        self.process.check_master_blocks()?;
+        shards
+            .values()
+            .try_for_each(|shard| shard.check_stored_data())
     }
 
     /// Fault hook: withholds inbound slices. `faults` replaces the previous ones.

@@ -1,4 +1,4 @@
-//! Answers peers' requests for batches, final blocks, slices and snapshots.
+//! Answers peers' requests for batches, final blocks, master blocks, slices and snapshots.
 //!
 //! What a current replica needs for its next block is answered at once, within the peer's live
 //! allowance. The rest takes a slot of the [service queue](crate::service).
@@ -15,6 +15,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use crate::{
     blocks::BlockStore,
     context::{ShardMap, ShardMapWatch},
+    master_blocks::collect_master_blocks,
     process::Process,
     protocol::{
         BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request, Response,
@@ -141,6 +142,17 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 };
                 encode_response(read_chunk.await)
             }
+            Request::MasterBlocks { heights } => {
+                let master = &self.process.master;
+                let read_blocks = async {
+                    self.acquire_slot().await?;
+                    let blocks =
+                        collect_master_blocks(&heights, |height| master.read_block(height));
+                    blocks.await.ok_or(Failure::Absent)
+                };
+                encode_response(read_blocks.await)
+            }
+            Request::ArchivedSlice { .. } => None,
         };
         let Some(response) = response else { return };
         let byte_count = response.len() + self.service_lookup_count * LOOKUP_COST_BYTES;

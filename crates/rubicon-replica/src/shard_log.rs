@@ -11,7 +11,7 @@
 //! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
 //! fails its checksum leaves the index, and is then fetched from peers like any missing one.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::Range};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -39,6 +39,7 @@ const SLICE_KIND: u8 = 19;
 /// An empty record of the whole process: it gave up unarchived blocks at the key's master height.
 pub(crate) const RELEASE_KIND: u8 = 20;
 /// An empty record: every block of the key's chain up to its height was acknowledged or stored.
+/// The key's hash starts with the shard's floor, as `master_height:u64 1:u8`.
 pub(crate) const COVERAGE_KIND: u8 = 21;
 /// An empty record: the process keeps every block above the key's master height, in the segments
 /// from the one whose number starts the key's hash.
@@ -274,6 +275,35 @@ impl ShardLog {
                 .batch_hashes
                 .iter()
                 .all(|hash| index.is_retained(&(BATCH_KIND, 0, *hash)))
+    }
+
+    /// Like [`Self::is_block_retained`], for the final block at `height`.
+    pub async fn is_final_block_retained(&self, height: u64) -> bool {
+        match self.read_finality(height).await {
+            Some((hash, _)) => self.is_block_retained(height, hash).await,
+            None => false,
+        }
+    }
+
+    /// Appends again every block and slice at `heights` that the next pruning drops.
+    pub async fn copy_records(&self, heights: Range<u64>) {
+        let is_selected =
+            |key: &&Key| matches!(key.0, BLOCK_KIND | SLICE_KIND) && heights.contains(&key.1);
+        let keys = Vec::from_iter(
+            self.index
+                .lock()
+                .locations
+                .keys()
+                .filter(is_selected)
+                .copied(),
+        );
+        for key in keys {
+            if key.0 == BLOCK_KIND {
+                self.copy_block(key.1, key.2).await;
+            } else if let Some(payload) = self.read_payload(key).await {
+                self.append_once(key, || payload);
+            }
+        }
     }
 
     /// Whether the log has a block at `height`, final or not.

@@ -61,8 +61,12 @@ pub(crate) async fn load_segment<A: Application>(
             .await
         {
             Some(block) => break block,
-            None => runtime.sleep(RETRY_DELAY).await,
+            None => report_missing(MissingSlice {
+                source_block: None,
+                master_height,
+            }),
         }
+        runtime.sleep(RETRY_DELAY).await;
     };
     let sources = || list_sources(&master_block, shard.id).enumerate();
     let headers: Vec<&Header> = sources()
@@ -159,10 +163,7 @@ pub(crate) async fn fetch_slice<A: Application>(
             .request_from::<Vec<Option<CompactSlice>>>(peer, &request)
             .await?
             .pop()??;
-        let proof = slice.proof.clone();
-        let slice = slice.verify::<A>(&process.chain_id, header, destination, peer)?;
-        let bytes = slice.as_bytes().to_vec();
-        Some(ProvenSlice { proof, bytes })
+        verify_slice(shard, slice, header, destination, peer)
     };
     let providers = process
         .peers
@@ -171,6 +172,39 @@ pub(crate) async fn fetch_slice<A: Application>(
         .peers
         .fetch_hedged(providers, BLOCK_HEDGE_DELAY, &fetch)
         .await
+}
+
+/// Like [`fetch_slice`], from the archivers. Master block `master_height` lists `header`.
+pub(crate) async fn fetch_archived_slice<A: Application>(
+    shard: &BlockStore<A>,
+    master_height: u64,
+    header: &Header,
+    destination: ShardId,
+) -> Option<ProvenSlice> {
+    let (peers, topology) = (&shard.process.peers, shard.process.network.get_topology());
+    let request = Request::ArchivedSlice {
+        master_height,
+        source_block: (header.shard, header.height),
+        destination,
+    };
+    let fetch = async |peer| {
+        let slice = peers.request_from(peer, &request).await?;
+        verify_slice(shard, slice, header, destination, peer)
+    };
+    (peers.fetch_hedged(topology.list_archivers(), HISTORY_TIMEOUT, &fetch)).await
+}
+
+fn verify_slice<A: Application>(
+    shard: &BlockStore<A>,
+    slice: CompactSlice,
+    header: &Header,
+    destination: ShardId,
+    peer: NodeId,
+) -> Option<ProvenSlice> {
+    let proof = slice.proof.clone();
+    let slice = slice.verify::<A>(&shard.process.chain_id, header, destination, peer)?;
+    let bytes = slice.as_bytes().to_vec();
+    Some(ProvenSlice { proof, bytes })
 }
 
 enum Event {
@@ -196,8 +230,7 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
     fn find_missing_slice(&self) -> Option<MissingSlice> {
         let header = self.headers[self.slices.iter().position(Option::is_none)?];
         Some(MissingSlice {
-            source_shard: header.shard,
-            source_height: header.height,
+            source_block: Some((header.shard, header.height)),
             master_height: self.master_height,
         })
     }

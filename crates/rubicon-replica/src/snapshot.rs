@@ -60,7 +60,7 @@ pub(crate) struct Snapshots<A: Application> {
     pub chain: Arc<SharedChain<A>>,
     /// The first height that the latest attempt to download a snapshot logs; 0 before any attempt.
     pub download_start_height: Mutex<u64>,
-    /// Wakes the retention task when the outgoing slices are incomplete, as after a download.
+    /// Tells the retention task that a downloaded state is on no local disk, and may lack outgoing slices.
     pub outbox_repair: Notify,
     served: tokio::sync::Mutex<Option<ServedSnapshot>>,
     write_lock: tokio::sync::Mutex<()>,
@@ -299,8 +299,11 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                     "installed a snapshot"
                 );
                 let tip = snapshots.chain.install_chain(chain).await;
-                (shard.status).send_modify(|status| status.lacks_history = process.keeps_history);
-                snapshots.outbox_repair.notify_one();
+                shard.status.send_modify(|status| {
+                    (status.lacks_history, status.has_outgoing_slices) =
+                        (process.keeps_history, false);
+                    snapshots.outbox_repair.notify_one();
+                });
                 *snapshots.download_time_factor.lock() = 1;
                 *snapshots.last_provider.lock() = Some(peer);
                 return Some(tip);

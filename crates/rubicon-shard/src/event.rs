@@ -1,6 +1,6 @@
 //! What a driver tells the state machine.
 
-use std::sync::Arc;
+use std::{fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{BuildError, InboundQueue};
@@ -99,17 +99,25 @@ pub struct InboundView {
 }
 
 /// A slice that the shard is waiting for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, thiserror::Error)]
-#[error(
-    "slice from shard {source_shard} at height {source_height} is missing (master height {master_height})"
-)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct MissingSlice {
-    /// The shard that emitted the slice.
-    pub source_shard: ShardId,
-    /// The block that emitted the slice.
-    pub source_height: u64,
+    /// The shard and height of the block that emitted the slice. `None` if the master block is missing.
+    pub source_block: Option<(ShardId, u64)>,
     /// The master block that released the slice.
     pub master_height: u64,
+}
+
+impl fmt::Display for MissingSlice {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let master_height = self.master_height;
+        match self.source_block {
+            Some((shard, height)) => write!(
+                formatter,
+                "slice from shard {shard} at height {height} is missing (master height {master_height})"
+            ),
+            None => write!(formatter, "master block {master_height} is missing"),
+        }
+    }
 }
 
 /// When and where a block became final.

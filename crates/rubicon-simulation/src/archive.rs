@@ -54,6 +54,7 @@ impl ArchiveDirectory {
         let chain = &cluster.chain;
         let (runtime, network) = cluster.start_process(chain.topology.list_archivers()[index]);
         let snapshots = chain.opening_snapshots.clone();
+        rubicon_replica::start_archive_provider(&runtime, &network, self.create_reader(cluster));
         Archiver::start(
             PaymentsApplication,
             runtime,

@@ -82,6 +82,8 @@ pub(crate) struct StoreState {
     pub completeness: Completeness,
     failure: watch::Sender<Option<StoreError>>,
     damage: Vec<Damage>,
+    /// The segment and offset of each record that a read has found damaged.
+    damaged_records: Mutex<BTreeSet<(u64, u32)>>,
 }
 
 impl Store {
@@ -171,6 +173,7 @@ impl Store {
             completeness: Completeness::default(),
             failure: watch::Sender::new(None),
             damage: recovery.damage,
+            damaged_records: Mutex::default(),
         });
         (
             Self {
@@ -302,6 +305,11 @@ impl Store {
         &self.shared.damage
     }
 
+    /// Returns the number of distinct records that reads have found damaged since the store was opened.
+    pub fn count_damaged_records(&self) -> usize {
+        self.shared.damaged_records.lock().len()
+    }
+
     /// Returns a channel whose value becomes the store's first failure.
     pub fn watch_failure(&self) -> watch::Receiver<Option<StoreError>> {
         self.shared.failure.subscribe()
@@ -425,6 +433,7 @@ impl StoreState {
             };
         }
         tracing::error!(?location, "log record is damaged");
+        (self.damaged_records.lock()).insert((location.segment, location.offset));
         metrics::counter!("rubicon_store_damage_total").increment(1);
         StoreError::Damaged { location }
     }

@@ -146,7 +146,7 @@ impl ChainStatusJson {
                     height: shard.height,
                     age_ms,
                     state: match () {
-                        () if age_ms > MAX_HEALTHY_AGE_MS => "stalled",
+                        () if age_ms > MAX_HEALTHY_AGE_MS || shard.is_queue_stalled => "stalled",
                         () if shard.is_congested => "congested",
                         () if shard.owner != u32::from(assignment.collators[0]) => "failover",
                         () => "ok",
@@ -171,9 +171,7 @@ impl ChainStatusJson {
             validator_count: client.get_base_config().validators.len(),
             master_height: summary.master_height,
             time_ms: summary.time_ms,
-            is_healthy: shards
-                .iter()
-                .all(|shard| shard.age_ms <= MAX_HEALTHY_AGE_MS),
+            is_healthy: shards.iter().all(|shard| shard.state != "stalled"),
             shards,
             indexers: indexers.iter().map(IndexerStatusJson::from).collect(),
             archivers: list_archivers(indexers),

@@ -5,23 +5,46 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::Hash;
+use rubicon_types::{Hash, ShardId};
 
 use crate::shard_log::{COVERAGE_KIND, FLOOR_KIND};
 
 /// The chain index of the master chain. A shard's is its id.
 pub(super) const MASTER_CHAIN_INDEX: u8 = u8::MAX;
 
-/// By chain index: the height up to which every block was acknowledged or stored in the log.
-pub(super) struct Coverage(BTreeMap<u8, u64>);
+#[derive(Clone, Copy, Default)]
+struct ChainCoverage {
+    /// Every block up to this height was acknowledged or stored in the log.
+    height: u64,
+    /// The last master block whose blocks of this shard the process need not keep.
+    floor_height: u64,
+}
+
+/// By chain index.
+pub(super) struct Coverage(BTreeMap<u8, ChainCoverage>);
+
+/// The byte of a coverage record's hash that is 1 if the bytes before it hold `floor_height`.
+const FLOOR_FLAG_INDEX: usize = size_of::<u64>();
 
 impl Coverage {
-    pub fn from_records(records: &[(RecordKey, Location)]) -> Self {
-        let mut coverage = Self(BTreeMap::new());
-        for (key, _) in records.iter().filter(|(key, _)| key.kind == COVERAGE_KIND) {
-            coverage.advance_height(key.shard, key.height, |_| false);
-        }
-        coverage
+    /// Releases up to 0.5.0 logged only `floor`, for all shards.
+    pub fn from_records(records: &[(RecordKey, Location)], floor: Floor) -> Self {
+        let keys = records.iter().filter(|(key, _)| key.kind == COVERAGE_KIND);
+        let decode_key = |(key, _): &(RecordKey, Location)| {
+            let floor_height = match key.hash.0[FLOOR_FLAG_INDEX] {
+                0 => floor.master_height,
+                _ => unpack_integer(key.hash),
+            };
+            let height = key.height;
+            (
+                key.shard,
+                ChainCoverage {
+                    height,
+                    floor_height,
+                },
+            )
+        };
+        Self(keys.map(decode_key).collect())
     }
 
     /// Advances past `archived_height` and the consecutive stored blocks. Returns the new height.
@@ -31,7 +54,7 @@ impl Coverage {
         archived_height: u64,
         is_stored: impl Fn(u64) -> bool,
     ) -> u64 {
-        let height = self.0.entry(chain_index).or_default();
+        let height = &mut self.0.entry(chain_index).or_default().height;
         *height = archived_height.max(*height);
         while height.checked_add(1).is_some_and(&is_stored) {
             *height += 1;
@@ -39,18 +62,50 @@ impl Coverage {
         *height
     }
 
+    pub fn get_floor_height(&self, shard: ShardId) -> u64 {
+        self.0.get(&shard.0).map_or(0, |chain| chain.floor_height)
+    }
+
+    pub fn set_floor_height(&mut self, shard: ShardId, master_height: u64) {
+        self.0.entry(shard.0).or_default().floor_height = master_height;
+    }
+
+    /// Resets each shard that is not `is_kept`. Returns whether that changed anything.
+    pub fn retain_shards(&mut self, is_kept: impl Fn(ShardId) -> bool) -> bool {
+        let mut is_changed = false;
+        for (&index, chain) in self.0.range_mut(..MASTER_CHAIN_INDEX) {
+            if !is_kept(ShardId(index)) {
+                let previous = std::mem::take(chain);
+                is_changed |= previous.height > 0 || previous.floor_height > 0;
+            }
+        }
+        is_changed
+    }
+
     /// Logs the heights, so that a restart can distinguish pruned blocks from a gap.
     pub fn append_records(&self, store: &Store) {
-        for (&shard, &height) in &self.0 {
+        for (&shard, chain) in &self.0 {
+            let mut hash = pack_integer(chain.floor_height);
+            hash.0[FLOOR_FLAG_INDEX] = 1;
             let key = RecordKey {
                 kind: COVERAGE_KIND,
                 shard,
-                height,
-                hash: Hash::ZERO,
+                height: chain.height,
+                hash,
             };
             store.append(key, Bytes::new());
         }
     }
+}
+
+fn pack_integer(value: u64) -> Hash {
+    let mut hash = Hash::ZERO;
+    hash.0[..size_of::<u64>()].copy_from_slice(&value.to_le_bytes());
+    hash
+}
+
+fn unpack_integer(hash: Hash) -> u64 {
+    u64::from_le_bytes(std::array::from_fn(|index| hash.0[index]))
 }
 
 /// The last master block that this process need not keep. Every later block is in `segment` or a later one.
@@ -65,14 +120,13 @@ impl Floor {
         let floors = records.iter().filter(|(key, _)| key.kind == FLOOR_KIND);
         let mut floors = floors.map(|(key, _)| Self {
             master_height: key.height,
-            segment: u64::from_le_bytes(std::array::from_fn(|index| key.hash.0[index])),
+            segment: unpack_integer(key.hash),
         });
         floors.next_back().unwrap_or_default()
     }
 
     pub fn append_record(self, store: &Store) {
-        let mut hash = Hash::ZERO;
-        hash.0[..size_of::<u64>()].copy_from_slice(&self.segment.to_le_bytes());
+        let hash = pack_integer(self.segment);
         let key = RecordKey {
             kind: FLOOR_KIND,
             shard: MASTER_CHAIN_INDEX,

@@ -7,8 +7,9 @@
 //! all of its blocks.
 //!
 //! A verifier with a gap in its log also asks for reports. It copies whatever its peers keep for the
-//! archive, and is not ready until it has. While the archive is far behind, every verifier rereads
-//! its unarchived blocks, and replaces the damaged ones.
+//! archive, and is not ready until it has. After its start and after any damage, it is neither ready nor
+//! complete until it has read its unarchived blocks, and replaced the damaged ones. It keeps rereading
+//! them while the archive is far behind or a peer is full, and is complete only after the first such pass.
 //!
 //! If the archive loses blocks, the acknowledged height falls below a verifier's floor. The verifier
 //! then lowers its floor as far as its own log and those of its peers reach.
@@ -16,6 +17,7 @@
 mod coverage;
 mod policy;
 mod repair;
+mod report;
 mod server;
 
 use std::{
@@ -24,7 +26,6 @@ use std::{
     time::Duration,
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{
     FutureExt,
@@ -36,7 +37,7 @@ use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
 use rubicon_network::Channel;
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, MonotonicUs, NodeId, ShardId, decode, encode};
+use rubicon_types::{Hash, MonotonicUs, NodeId, ShardId, ShardSet, decode, encode};
 
 use crate::{
     blocks::BlockStore,
@@ -47,7 +48,8 @@ use crate::{
 };
 use coverage::{Coverage, Floor, MASTER_CHAIN_INDEX};
 use policy::{DiskUsage, Observation, RetentionPolicy};
-use repair::Repair;
+use repair::{FloorHeights, Repair, RepairKind, RepairRange};
+use report::{ReportExtension, StorageReport};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A verifier's statement about its disk counts for this long.
@@ -57,26 +59,23 @@ const MAX_LAG_BLOCKS: u64 = 8;
 /// The pause before each scrub, and before each attempt to lower the floor.
 const SCRUB_DELAY: Duration = Duration::from_secs(2);
 
-#[derive(BorshSerialize, BorshDeserialize)]
-struct StorageReport {
-    is_full: bool,
-    /// False while the sender catches up or lowers its floor, when it may have more than it reports.
-    is_current: bool,
-    /// The master height up to which the sender has every unarchived block; 0 if a shard lacks one.
-    covered_height: u64,
-    /// Whether the sender needs its peers' reports for a repair.
-    has_gap: bool,
-    /// The sender keeps every block above this master height. `None` if it has a gap or has given some up.
-    floor_height: Option<u64>,
-}
-
 struct ReceivedReport {
     report: StorageReport,
+    floor_heights: Option<FloorHeights>,
     state: StorageState,
     expires_at_us: MonotonicUs,
 }
 
-type RepairJob = BoxFuture<'static, Option<BTreeMap<ShardId, u64>>>;
+type RepairJob = BoxFuture<'static, Option<FloorHeights>>;
+
+struct RunningRepair {
+    repair: Repair,
+    job: RepairJob,
+    /// By chain index, the local final height when the job was created.
+    start_heights: BTreeMap<u8, u64>,
+    /// The store's number of damaged records at that time.
+    damaged_record_count: usize,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum StorageState {
@@ -103,12 +102,17 @@ pub(crate) fn start<A: Application>(
             policy: RetentionPolicy::new(released_height, floor),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
+            report_extensions: BTreeMap::new(),
             is_full: false,
-            coverage: Coverage::from_records(records),
+            coverage: Coverage::from_records(records, floor),
             covered_height: 0,
             floor,
             has_gap: false,
-            has_damage: false,
+            gap_shards: ShardSet::default(),
+            unverified_height: Some(u64::MAX),
+            damaged_record_count: 0,
+            is_scrubbed: false,
+            has_failed_scrub: false,
             repair: None,
             is_floor_outdated: false,
             floor_job: None,
@@ -147,21 +151,32 @@ struct HistoryKeeper<A: Application> {
     /// The latest one of each archiver.
     acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
     reports: BTreeMap<NodeId, ReceivedReport>,
+    /// What each peer has sent ahead of its next report.
+    report_extensions: BTreeMap<NodeId, FloorHeights>,
     is_full: bool,
     coverage: Coverage,
     /// See [`StorageReport::covered_height`].
     covered_height: u64,
     /// The oldest segment that the archive needed at the last update.
     needed_segment: u64,
+    /// The lowest floor of the shards.
     floor: Floor,
     /// Whether the log has skipped a block above the floor.
     has_gap: bool,
-    /// Whether the last scrub found damage that it could not repair.
-    has_damage: bool,
-    repair: Option<(Repair, RepairJob)>,
+    /// The shards that such a gap affects.
+    gap_shards: ShardSet,
+    /// The unarchived blocks up to this master height may be damaged. It is `u64::MAX` until the first sync.
+    unverified_height: Option<u64>,
+    /// The store's number of damaged records at the last update.
+    damaged_record_count: usize,
+    /// Whether scrubs are repeating, and the last one has left every block intact.
+    is_scrubbed: bool,
+    /// Whether a scrub that readiness or a peer waits for has failed. Its retries are paced.
+    has_failed_scrub: bool,
+    repair: Option<RunningRepair>,
     /// Whether the archive needs blocks below the floor, and no attempt to lower it has ended yet.
     is_floor_outdated: bool,
-    floor_job: Option<BoxFuture<'static, Option<u64>>>,
+    floor_job: Option<RepairJob>,
 }
 
 impl<A: Application> HistoryKeeper<A> {
@@ -171,31 +186,44 @@ impl<A: Application> HistoryKeeper<A> {
         let mut reports = network.register(Channel::Storage);
         let mut timer = runtime.sleep(Duration::ZERO);
         loop {
-            let repair = OptionFuture::from(self.repair.as_mut().map(|(_, job)| job));
+            let repair = OptionFuture::from(self.repair.as_mut().map(|running| &mut running.job));
             let floor_job = OptionFuture::from(self.floor_job.as_mut());
             tokio::select! {
-                            biased;
-                            () = &mut timer => {
-            self.update_shards();
-                                let was_synced = self.is_synced();
-                                self.update_retention().await;
-                                self.publish_status(was_synced);
-                                timer = runtime.sleep(UPDATE_INTERVAL);
-                            }
-                            Some(floor_heights) = repair => self.finish_repair(floor_heights),
-                            Some(floor_height) = floor_job => self.lower_floor(floor_height),
-                            Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
-                            Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
-                        }
+                biased;
+                () = &mut timer => {
+                    self.update_shards();
+                    let was_synced = self.is_synced();
+                    self.update_retention().await;
+                    self.publish_status(was_synced);
+                    timer = runtime.sleep(UPDATE_INTERVAL);
+                }
+                Some(floor_heights) = repair => {
+                    if self.finish_repair(floor_heights) {
+                        timer = runtime.sleep(Duration::ZERO);
+                    }
+                }
+                Some(floor_heights) = floor_job => self.lower_floors(floor_heights.unwrap_or_default()),
+                Some((origin, bytes)) = acknowledgements.recv() => self.handle_acknowledgement(origin, &bytes).await,
+                Some((origin, bytes)) = reports.recv() => self.handle_report(origin, &bytes),
+            }
         }
     }
 
-    /// Cancels the jobs that cover other shards than the process now holds.
+    /// Cancels the jobs that cover other shards than the process now holds, and resets the coverage
+    /// of each replica that has stopped.
     fn update_shards(&mut self) {
         let shards = self.shard_watch.borrow().clone();
-        if !Arc::ptr_eq(&shards, &self.shards) {
-            (self.shards, self.repair, self.floor_job) = (shards, None, None);
+        if Arc::ptr_eq(&shards, &self.shards) {
+            return;
         }
+        let is_kept = |id| match (shards.get(&id), self.shards.get(&id)) {
+            (Some(shard), Some(previous)) => Arc::ptr_eq(shard, previous),
+            (shard, _) => shard.is_some(),
+        };
+        if self.coverage.retain_shards(is_kept) {
+            self.log_coverage();
+        }
+        (self.shards, self.repair, self.floor_job) = (shards, None, None);
     }
 
     /// Accepts only the shards that the topology assigns to `origin`, and only for the local chain.
@@ -221,6 +249,9 @@ impl<A: Application> HistoryKeeper<A> {
 
     fn handle_report(&mut self, origin: NodeId, bytes: &[u8]) {
         let Ok(report) = decode::<StorageReport>(bytes) else {
+            if let Ok(ReportExtension::FloorHeights(heights)) = decode(bytes) {
+                self.report_extensions.insert(origin, heights);
+            }
             return;
         };
         let min_height = (self.process.master.get_state().height).saturating_sub(MAX_LAG_BLOCKS);
@@ -234,6 +265,7 @@ impl<A: Application> HistoryKeeper<A> {
             origin,
             ReceivedReport {
                 report,
+                floor_heights: self.report_extensions.remove(&origin),
                 state,
                 expires_at_us,
             },
@@ -241,24 +273,27 @@ impl<A: Application> HistoryKeeper<A> {
     }
 
     fn send_report(&self, recipient: NodeId) {
-        if self.process.is_verifier() {
-            let report = StorageReport {
-                is_full: self.is_full,
-                is_current: self.is_synced() && !self.is_floor_outdated,
-                covered_height: if self.has_damage || self.is_floor_outdated {
-                    0
-                } else {
-                    self.covered_height
-                },
-                has_gap: self.has_gap,
-                floor_height: (self.is_synced()
-                    && !self.has_gap
-                    && !self.policy.has_released_blocks())
-                .then_some(self.floor.master_height),
-            };
-            self.process
-                .network
-                .send(recipient, Channel::Storage, encode(&report).into());
+        if !self.process.is_verifier() {
+            return;
+        }
+        let has_floors = self.is_synced() && !self.policy.has_released_blocks();
+        let is_intact = self.is_scrubbed && self.unverified_height.is_none();
+        let report = StorageReport {
+            is_full: self.is_full,
+            is_current: self.is_synced() && !self.is_floor_outdated,
+            covered_height: match is_intact && !self.is_floor_outdated {
+                true => self.covered_height,
+                false => 0,
+            },
+            has_gap: self.has_gap,
+            floor_height: (has_floors && !self.has_gap).then_some(self.floor.master_height),
+        };
+        let floor_heights = (self.shards.keys())
+            .filter(|id| has_floors && !self.gap_shards.contains(**id))
+            .map(|id| (*id, self.coverage.get_floor_height(*id)));
+        let extension = ReportExtension::FloorHeights(floor_heights.collect());
+        for message in [encode(&extension), encode(&report)] {
+            (self.process.network).send(recipient, Channel::Storage, message.into());
         }
     }
 
@@ -269,6 +304,7 @@ impl<A: Application> HistoryKeeper<A> {
         (self.reports).retain(|_, received| now_us < received.expires_at_us);
         let observation = self.observe_log();
         let needed_segment = self.policy.handle_observation(observation);
+        self.update_floor();
         self.floor = self.floor.max(Floor {
             master_height: observation.archived_height,
             segment: needed_segment,
@@ -310,7 +346,7 @@ impl<A: Application> HistoryKeeper<A> {
         }
         self.is_full = self.policy.update_fullness(usage);
         self.update_repair(usage);
-        self.update_floor_job(observation.archived_height);
+        self.update_floor_job();
         metrics::gauge!("rubicon_unarchived_bytes").set(usage.unarchived_bytes as f64);
         metrics::gauge!("rubicon_unarchived_budget_ratio")
             .set(usage.unarchived_bytes as f64 / usage.budget_bytes as f64);
@@ -326,33 +362,163 @@ impl<A: Application> HistoryKeeper<A> {
         (self.shards.values()).all(|shard| shard.status.borrow().is_synced)
     }
 
-    /// Starts the repair that is due, in place of any other.
-    fn update_repair(&mut self, usage: DiskUsage) {
-        self.has_damage &= usage.is_archive_behind();
-        let floor_height = match self.has_gap {
-            _ if !self.process.is_verifier() || self.is_full || !self.is_synced() => None,
-            true => self.find_reported_floor_height(),
-            false => usage.is_archive_behind().then_some(0),
-        };
-        let due = floor_height.map(|height| Repair {
-            floor_height: height.max(self.floor.master_height),
-            is_scrub: !self.has_gap,
-        });
-        if due != self.repair.as_ref().map(|(repair, _)| *repair) {
-            self.repair = due.map(|repair| {
-                let delay = self
-                    .process
-                    .runtime
-                    .sleep(SCRUB_DELAY * u32::from(repair.is_scrub));
-                let job = repair.restore_blocks(self.process.clone(), self.shards.clone());
-                (repair, delay.then(|()| job).boxed())
-            });
+    fn update_floor(&mut self) {
+        let floor_heights = self
+            .shards
+            .keys()
+            .map(|id| self.coverage.get_floor_height(*id));
+        if let Some(master_height) = floor_heights.min()
+            && master_height != self.floor.master_height
+        {
+            self.floor = Floor {
+                master_height,
+                segment: 0,
+            };
         }
     }
 
-    /// Keeps trying to lower the floor while it is above the acknowledged `archived_height`.
-    fn update_floor_job(&mut self, archived_height: u64) {
-        let is_due = self.is_retracted(archived_height)
+    fn update_unverified_height(&mut self) {
+        let damaged_record_count = self.process.store.count_damaged_records();
+        if std::mem::replace(&mut self.damaged_record_count, damaged_record_count)
+            != damaged_record_count
+        {
+            self.unverified_height = Some(u64::MAX);
+        }
+        if self.is_synced() {
+            self.unverified_height = (self.unverified_height)
+                .map(|height| height.min(self.process.master.get_state().height))
+                .filter(|height| *height > self.floor.master_height);
+        }
+    }
+
+    /// Starts the repair that is due, in place of any other.
+    fn update_repair(&mut self, usage: DiskUsage) {
+        self.update_unverified_height();
+        let has_full_peer = (self.shards.values())
+            .any(|shard| !self.list_verifiers(shard, StorageState::Full).is_empty());
+        let repeats_scrubs = usage.is_archive_behind() || has_full_peer;
+        self.is_scrubbed &= repeats_scrubs;
+        let is_awaited = self.unverified_height.is_some() || (has_full_peer && !self.is_scrubbed);
+        self.has_failed_scrub &= is_awaited;
+        let scrub_kind = match is_awaited && !self.has_failed_scrub {
+            true => Some(RepairKind::Scrub),
+            false => (is_awaited || repeats_scrubs).then_some(RepairKind::PacedScrub),
+        };
+        let due = self.find_due_repair(scrub_kind);
+        if due.as_ref() == self.repair.as_ref().map(|running| &running.repair) {
+            return;
+        }
+        self.repair = due.map(|repair| {
+            let (process, shards) = (self.process.clone(), self.shards.clone());
+            let master_height = process.master.get_state().height;
+            let shard_heights = shards
+                .values()
+                .map(|shard| (shard.id.0, shard.final_height()));
+            let delay = SCRUB_DELAY * u32::from(repair.kind == RepairKind::PacedScrub);
+            let delay = process.runtime.sleep(delay);
+            RunningRepair {
+                start_heights: shard_heights
+                    .chain([(MASTER_CHAIN_INDEX, master_height)])
+                    .collect(),
+                damaged_record_count: self.damaged_record_count,
+                repair: repair.clone(),
+                job: (delay.then(move |()| repair.restore_blocks(process, shards, master_height)))
+                    .boxed(),
+            }
+        });
+    }
+
+    fn find_due_repair(&self, scrub_kind: Option<RepairKind>) -> Option<Repair> {
+        let kind = match () {
+            () if !self.process.is_verifier() || self.is_full || !self.is_synced() => return None,
+            () if self.has_gap => RepairKind::Copy,
+            () => scrub_kind?,
+        };
+        let mut ranges = BTreeMap::new();
+        for shard in self.shards.values() {
+            let min_height = self.coverage.get_floor_height(shard.id);
+            let required_height = match kind {
+                RepairKind::Copy if !self.gap_shards.contains(shard.id) => continue,
+                RepairKind::Copy => self.list_reported_floors(shard)?.into_iter().min(),
+                _ => Some(min_height),
+            };
+            let range = RepairRange {
+                required_height: required_height.map(|height| height.max(min_height)),
+                min_height,
+            };
+            ranges.insert(shard.id, range);
+        }
+        Some(Repair { kind, ranges })
+    }
+
+    /// The floors of the other synced verifiers of `shard`, once they and this process are a quorum.
+    /// Within the fault model, one of them then has every block. A joining process needs at least one report.
+    fn list_reported_floors(&self, shard: &ShardContext) -> Option<Vec<u64>> {
+        let verifiers = &shard.get_holders().verifiers;
+        let reports = (verifiers.keys().filter_map(|node| self.reports.get(node)))
+            .filter(|received| received.report.is_current);
+        let is_joining = !verifiers.contains_key(&self.process.network.local_id());
+        let min_report_count = (compute_quorum(verifiers.len()) - 1).max(is_joining.into());
+        let get_floor_height = |received: &ReceivedReport| match &received.floor_heights {
+            Some(heights) => heights.get(&shard.id).copied(),
+            None => received.report.floor_height,
+        };
+        (reports.clone().count() >= min_report_count)
+            .then(|| reports.filter_map(get_floor_height).collect())
+    }
+
+    /// Returns whether the repair has changed what this process reports.
+    fn finish_repair(&mut self, floor_heights: Option<FloorHeights>) -> bool {
+        let running = self.repair.take().expect("a repair was running");
+        let (Some(floor_heights), Repair { kind, ranges }) = (floor_heights, running.repair) else {
+            return false;
+        };
+        let is_incomplete = |(shard, height): &(&ShardId, &u64)| {
+            (ranges[shard].required_height)
+                .is_some_and(|required_height| **height > required_height)
+        };
+        if let Some((shard, &master_height)) =
+            (floor_heights.iter().filter(is_incomplete)).max_by_key(|(_, height)| **height)
+        {
+            tracing::warn!(
+                shard = shard.0,
+                master_height,
+                "no peer has sent an unarchived block"
+            );
+            if kind != RepairKind::Copy {
+                self.has_failed_scrub = true;
+                self.unverified_height = self.unverified_height.max(Some(master_height));
+            }
+            return false;
+        }
+        if kind != RepairKind::Copy {
+            self.is_scrubbed = true;
+            // Another read may have found damage in a block that the scrub had passed.
+            if running.damaged_record_count == self.damaged_record_count {
+                self.unverified_height = None;
+            }
+            return kind == RepairKind::Scrub;
+        }
+        for (chain_index, height) in running.start_heights {
+            if chain_index == MASTER_CHAIN_INDEX || ranges.contains_key(&ShardId(chain_index)) {
+                self.coverage.advance_height(chain_index, height, |_| false);
+            }
+        }
+        for (shard, master_height) in floor_heights {
+            self.coverage.set_floor_height(shard, master_height);
+        }
+        self.update_floor();
+        tracing::info!(
+            master_height = self.floor.master_height,
+            "copied the unarchived blocks"
+        );
+        self.log_coverage();
+        true
+    }
+
+    /// Keeps trying to lower each floor that is above its shard's acknowledgement.
+    fn update_floor_job(&mut self) {
+        let is_due = !self.list_retracted_ranges().is_empty()
             && self.process.is_verifier()
             && self.is_synced()
             && !(self.is_full || self.has_gap);
@@ -360,88 +526,54 @@ impl<A: Application> HistoryKeeper<A> {
             (self.floor_job, self.is_floor_outdated) = (None, false);
         } else if self.floor_job.is_none() {
             self.is_floor_outdated = true;
-            self.start_floor_job(archived_height);
+            self.start_floor_job();
         }
     }
 
-    /// Whether each local shard has an acknowledgement, and they cover less than the floor.
-    fn is_retracted(&self, archived_height: u64) -> bool {
-        let is_acknowledged = |shard| {
-            (self.acknowledgements.values()).any(|progress| progress.shards.contains_key(shard))
+    /// The shards that have an acknowledgement which covers less than their floor.
+    fn list_retracted_ranges(&self) -> BTreeMap<ShardId, RepairRange> {
+        let find_range = |&shard: &ShardId| {
+            let covering = (self.acknowledgements.values())
+                .filter(|progress| progress.shards.contains_key(&shard));
+            let range = RepairRange {
+                required_height: None,
+                min_height: covering.map(|progress| progress.master_height).max()?,
+            };
+            (range.min_height < self.coverage.get_floor_height(shard)).then_some((shard, range))
         };
-        archived_height < self.floor.master_height && self.shards.keys().all(is_acknowledged)
+        self.shards.keys().filter_map(find_range).collect()
     }
 
-    fn start_floor_job(&mut self, floor_height: u64) {
+    fn start_floor_job(&mut self) {
         let repair = Repair {
-            floor_height,
-            is_scrub: false,
+            kind: RepairKind::Copy,
+            ranges: self.list_retracted_ranges(),
         };
-        let (process, shards) = (self.process.clone(), self.shards.clone());
-        let job = repair.restore_older_blocks(process, shards, self.floor.master_height);
+        let floor_heights = repair
+            .ranges
+            .keys()
+            .map(|id| self.coverage.get_floor_height(*id));
+        let start_height = floor_heights.max().unwrap_or(0);
+        let job = repair.restore_blocks(self.process.clone(), self.shards.clone(), start_height);
         let delay = self.process.runtime.sleep(SCRUB_DELAY);
         self.floor_job = Some(delay.then(|()| job).boxed());
     }
 
-    fn lower_floor(&mut self, floor_height: Option<u64>) {
-        if let Some(master_height) =
-            floor_height.filter(|height| *height < self.floor.master_height)
-        {
+    fn lower_floors(&mut self, mut floor_heights: FloorHeights) {
+        floor_heights.retain(|shard, height| *height < self.coverage.get_floor_height(*shard));
+        if let Some(&master_height) = floor_heights.values().min() {
             tracing::info!(
                 master_height,
                 "keeping the blocks that the archive has lost"
             );
-            self.floor = Floor {
-                master_height,
-                segment: 0,
-            };
+            for (shard, master_height) in floor_heights {
+                self.coverage.set_floor_height(shard, master_height);
+            }
+            self.update_floor();
             self.log_coverage();
         }
         self.is_floor_outdated = false;
-        self.start_floor_job(self.policy.archived_height());
-    }
-
-    /// The lowest floor of the other synced verifiers, once they and this process are a quorum of each shard.
-    /// If none of them has a floor, there is nothing to copy.
-    fn find_reported_floor_height(&self) -> Option<u64> {
-        let mut floor_height = self.process.master.get_state().height;
-        for shard in self.shards.values() {
-            let verifiers = &shard.get_holders().verifiers;
-            let reports = (verifiers.keys().filter_map(|node| self.reports.get(node)))
-                .filter(|received| received.report.is_current);
-            if reports.clone().count() + 1 < compute_quorum(verifiers.len()) {
-                return None;
-            }
-            let floor_heights = reports.filter_map(|received| received.report.floor_height);
-            floor_height = floor_heights.fold(floor_height, u64::min);
-        }
-        Some(floor_height)
-    }
-
-    fn finish_repair(&mut self, floor_heights: Option<BTreeMap<ShardId, u64>>) {
-        let (repair, _) = self.repair.take().expect("a repair was running");
-        let master_height = repair.floor_height;
-        self.has_damage = repair.is_scrub && floor_heights.is_none();
-        let Some(floor_heights) = floor_heights else {
-            return tracing::warn!(
-                master_height,
-                "no peer has sent an unarchived block above master_height"
-            );
-        };
-        if !repair.is_scrub {
-            tracing::info!(master_height, "copied the unarchived blocks");
-            let heights = floor_heights
-                .into_iter()
-                .map(|(shard, height)| (shard.0, height));
-            for (chain_index, height) in heights.chain([(MASTER_CHAIN_INDEX, master_height)]) {
-                self.coverage.advance_height(chain_index, height, |_| false);
-            }
-            self.floor = self.floor.max(Floor {
-                master_height,
-                segment: 0,
-            });
-            self.log_coverage();
-        }
+        self.start_floor_job();
     }
 
     /// Applies the acknowledgements to each shard's log and to the coverage, and observes the result.
@@ -459,7 +591,8 @@ impl<A: Application> HistoryKeeper<A> {
             observation.archived_height,
             |height| self.process.master.find_stored_height(height) == Some(height),
         );
-        self.has_gap = self.covered_height < observation.master_height;
+        let has_master_gap = self.covered_height < observation.master_height;
+        let mut gap_shards = Vec::new();
         for shard in self.shards.values() {
             let local_height = shard.final_height();
             let covering = self
@@ -473,7 +606,11 @@ impl<A: Application> HistoryKeeper<A> {
             let covered_height =
                 self.coverage
                     .advance_height(shard.id.0, archived_height, is_stored);
-            self.has_gap |= covered_height < local_height;
+            gap_shards
+                .extend((has_master_gap || covered_height < local_height).then_some(shard.id));
+            let floor_height = self.coverage.get_floor_height(shard.id);
+            let floor_height = floor_height.max(newest.as_ref().map_or(0, get_height));
+            self.coverage.set_floor_height(shard.id, floor_height);
             let final_height = shard.read_master_entry(|entry| entry.header.height);
             if covered_height < final_height.saturating_sub(MAX_LAG_BLOCKS) {
                 self.covered_height = 0;
@@ -487,11 +624,15 @@ impl<A: Application> HistoryKeeper<A> {
                 .first_block_segment
                 .min(segment.unwrap_or(u64::MAX));
         }
+        self.has_gap = has_master_gap || !gap_shards.is_empty();
+        self.gap_shards = gap_shards.into_iter().collect();
         observation
     }
 
     /// `was_synced` is from before the log was observed, because a sync can leave a new gap.
     fn publish_status(&self, was_synced: bool) {
+        // A full verifier repairs nothing, and no peer counts on it.
+        let is_unverified = self.unverified_height.is_some() && !self.is_full;
         let repairing = self
             .reports
             .iter()
@@ -504,7 +645,8 @@ impl<A: Application> HistoryKeeper<A> {
             let is_full = full_count > 0
                 && member_count - full_count - incomplete_count < compute_quorum(member_count);
             shard.status.send_if_modified(|status| {
-                let lacks_history = self.process.keeps_history && (self.has_gap || !was_synced);
+                let lacks_history =
+                    self.process.keeps_history && (self.has_gap || is_unverified || !was_synced);
                 let previous = (status.is_storage_full, status.lacks_history);
                 (status.is_storage_full, status.lacks_history) = (is_full, lacks_history);
                 previous != (is_full, lacks_history)

@@ -49,10 +49,6 @@ impl RetentionPolicy {
         }
     }
 
-    pub fn archived_height(&self) -> u64 {
-        self.archived_height
-    }
-
     pub fn released_height(&self) -> u64 {
         self.released_height
     }

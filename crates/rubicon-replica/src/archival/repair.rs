@@ -1,115 +1,141 @@
-//! Copies the unarchived blocks that a verifier's log lacks from its peers.
+//! Verifies a verifier's unarchived blocks, and copies those that its log lacks from its peers.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
 use rubicon_engine::Application;
-use rubicon_master::{CertifiedHeader, FinalMasterBlock};
+use rubicon_master::CertifiedHeader;
 use rubicon_runtime::Priority;
 use rubicon_types::ShardId;
 
 use crate::{
-    blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
+    blocks::{BlockStore, create_finality},
     context::ShardMap,
     fetch::wait_for_disk,
+    master_blocks::restore_master_block,
     process::Process,
 };
 
 const MAX_CONCURRENT_BLOCKS: usize = 4;
-/// The rate at which each of those is read to check it.
+/// The rate at which a [`RepairKind::PacedScrub`] reads each of those.
 const SCRUB_BYTES_PER_US: usize = 8;
 
-/// One pass over the blocks above master block `floor_height`, newest first.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Repair {
-    pub floor_height: u64,
-    /// Whether it reads the stored blocks to find damage. Otherwise it trusts the log's index.
-    pub is_scrub: bool,
+pub(super) enum RepairKind {
+    /// Trusts the log's index for the required blocks.
+    Copy,
+    /// Reads every stored block to find damage.
+    Scrub,
+    /// The same at a limited rate.
+    PacedScrub,
 }
 
+/// The master heights whose blocks of one shard a [`Repair`] covers.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct RepairRange {
+    /// The blocks above this height are required. Below it, the repair goes on as far as the log has
+    /// every block. If it is `None`, the repair goes on as far as the log or a peer has every block.
+    pub required_height: Option<u64>,
+    /// The repair ends above this height in any case.
+    pub min_height: u64,
+}
+
+/// One pass over some shards' blocks, newest first.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Repair {
+    pub kind: RepairKind,
+    pub ranges: BTreeMap<ShardId, RepairRange>,
+}
+
+/// For each shard, the master height above which every block of a [`Repair`] is durable here.
+pub(super) type FloorHeights = BTreeMap<ShardId, u64>;
+
 impl Repair {
-    /// Returns each shard's height at `floor_height` if every later block is now durable here.
+    /// Restores the blocks from master block `start_height` down. Returns `None` if the store has failed.
     pub async fn restore_blocks<A: Application>(
         self,
         process: Arc<Process>,
         shards: ShardMap<BlockStore<A>>,
-    ) -> Option<BTreeMap<ShardId, u64>> {
-        let state = process.master.get_state();
-        let get_height = |id: &ShardId| (*id, state.shards[id.index()].header.height);
-        let mut floor_heights: BTreeMap<_, _> = shards.keys().map(get_height).collect();
-        let mut is_complete = true;
-        for master_height in (self.floor_height.saturating_add(1)..=state.height).rev() {
-            let master_block = (process.master.fetch_block(master_height, HISTORY_TIMEOUT)).await?;
+        start_height: u64,
+    ) -> Option<FloorHeights> {
+        // The highest master height with a missing block of each shard.
+        let mut floor_heights = FloorHeights::new();
+        for height in (1..=start_height).rev() {
+            let is_required =
+                |range: &RepairRange| range.required_height.is_some_and(|floor| height > floor);
+            let may_fetch = |range: &RepairRange| range.required_height < Some(height);
+            let mut ranges = self.ranges.clone();
+            ranges.retain(|shard, range| {
+                height > range.min_height
+                    && (is_required(range) || !floor_heights.contains_key(shard))
+            });
+            let get_end_height =
+                |range: &RepairRange| range.required_height.unwrap_or(range.min_height);
+            let Some(end_height) = ranges.values().map(get_end_height).min() else {
+                break;
+            };
+            let master_block = match height > end_height {
+                true => restore_master_block(&process, (end_height + 1..=height).rev()).await,
+                false => process.master.read_block(height).await,
+            };
+            let Some(master_block) = master_block else {
+                for shard in ranges.into_keys() {
+                    floor_heights.entry(shard).or_insert(height);
+                }
+                break;
+            };
+            let mut jobs = Vec::new();
             for certified in master_block.block.headers.iter().rev() {
-                if let Some(height) = floor_heights.get_mut(&certified.header.shard) {
-                    *height = certified.header.height - 1;
+                let id = certified.header.shard;
+                if let (Some(range), Some(shard)) = (ranges.get(&id), shards.get(&id))
+                    && !(self.kind == RepairKind::Copy
+                        && is_required(range)
+                        && shard.log.has_final_block(certified.header.height))
+                {
+                    let job = self.restore_block(shard, height, certified, may_fetch(range));
+                    jobs.push(job.map(move |result| (id, result)).boxed());
                 }
             }
-            is_complete &= self.restore_listed_blocks(&shards, &master_block).await;
-        }
-        process.store.sync().await.ok()?;
-        is_complete.then_some(floor_heights)
-    }
-
-    /// Copies blocks from master block `master_height` down to the floor, until no peer has one.
-    /// Returns the height above which every block is now durable here.
-    pub async fn restore_older_blocks<A: Application>(
-        self,
-        process: Arc<Process>,
-        shards: ShardMap<BlockStore<A>>,
-        mut master_height: u64,
-    ) -> Option<u64> {
-        while master_height > self.floor_height
-            && let Some(block) = (process.master.fetch_block(master_height, HISTORY_TIMEOUT)).await
-            && self.restore_listed_blocks(&shards, &block).await
-        {
-            master_height -= 1;
-        }
-        process.store.sync().await.ok()?;
-        Some(master_height)
-    }
-
-    /// Returns whether the log now has each block of `shards` that `master_block` lists.
-    async fn restore_listed_blocks<A: Application>(
-        self,
-        shards: &ShardMap<BlockStore<A>>,
-        master_block: &FinalMasterBlock,
-    ) -> bool {
-        let mut jobs = Vec::new();
-        for certified in master_block.block.headers.iter().rev() {
-            if let Some(shard) = shards.get(&certified.header.shard) {
-                let job = self.restore_block(shard, master_block.block.height, certified);
-                jobs.push(job.boxed());
+            let mut results = stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_BLOCKS);
+            while let Some((shard, result)) = results.next().await {
+                if result.is_none() {
+                    floor_heights.entry(shard).or_insert(height);
+                }
             }
         }
-        let mut results = stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_BLOCKS);
-        let mut is_complete = true;
-        while let Some(result) = results.next().await {
-            is_complete &= result.is_some();
+        process.store.sync().await.ok()?;
+        for (&shard, range) in &self.ranges {
+            floor_heights.entry(shard).or_insert(range.min_height);
         }
-        is_complete
+        Some(floor_heights)
     }
 
-    /// Returns `None` if neither the log nor a peer has the block.
+    /// Returns `None` unless the log has an intact copy of the block, or `may_fetch` and a peer sends one.
     async fn restore_block(
-        self,
+        &self,
         shard: &Arc<BlockStore<impl Application>>,
         master_height: u64,
         certified: &CertifiedHeader,
+        may_fetch: bool,
     ) -> Option<()> {
         let (height, hash, log) = (certified.header.height, certified.header.hash(), &shard.log);
         // The driver stores the blocks above its state.
-        if height > shard.final_height() || (!self.is_scrub && log.has_final_block(height)) {
+        if height > shard.final_height() {
             return Some(());
         }
         if log.read_finality(height).await.is_some()
             && let Some((body, batches)) = log.read_block(height, hash).await
         {
-            let byte_count =
-                body.record.len() + batches.iter().map(|batch| batch.len()).sum::<usize>();
-            let delay = Duration::from_micros((byte_count / SCRUB_BYTES_PER_US) as u64);
-            shard.process.runtime.sleep(delay).await;
+            if self.kind == RepairKind::PacedScrub {
+                let byte_count =
+                    body.record.len() + batches.iter().map(|batch| batch.len()).sum::<usize>();
+                let delay = Duration::from_micros((byte_count / SCRUB_BYTES_PER_US) as u64);
+                shard.process.runtime.sleep(delay).await;
+            }
             return Some(());
+        }
+        if !may_fetch {
+            return None;
         }
         let known = Some((hash, create_finality(master_height, certified, 0)));
         let fetch = shard.fetch_block(Priority::Service, usize::MAX, height, known, &[]);

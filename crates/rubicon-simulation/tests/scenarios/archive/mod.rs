@@ -1,6 +1,7 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
 mod members;
+mod needed_data;
 mod objects;
 mod repairs;
 mod retention;

@@ -128,10 +128,10 @@ fn false_floor_does_not_block_the_readiness_of_a_new_disk() {
         cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
         wait_until_ready(cluster, wiped, 30_000).await;
         cluster.set_filter(move |delivery| {
-            if (delivery.origin, delivery.channel) == (faulty, Channel::Storage)
-                && let Ok((other_fields, _floor_height)) =
-                    decode::<([u8; 11], Option<u64>)>(&delivery.payload)
-            {
+            if (delivery.origin, delivery.channel) == (faulty, Channel::Storage) {
+                // The faulty verifier withholds the message with its per-shard floors.
+                let (other_fields, _floor_height) =
+                    decode::<([u8; 11], Option<u64>)>(&delivery.payload).ok()?;
                 return Some(encode(&(other_fields, Some(0u64))).into());
             }
             Some(delivery.payload)

@@ -1,0 +1,139 @@
+//! Keeps an intact copy of each master block that a shard may still read, whichever shards the process holds.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use rubicon_archive::protocol::MasterBlocks;
+use rubicon_master::FinalMasterBlock;
+use rubicon_types::ShardId;
+
+use crate::{
+    blocks::HISTORY_TIMEOUT,
+    process::{MasterCoverage, Process},
+    protocol::Request,
+    scrub_timer::ScrubTimer,
+};
+
+const MAX_REQUESTED_BLOCKS: usize = 64;
+/// A response takes no further block once it is this large.
+const MAX_RESPONSE_BYTES: usize = 2 << 20;
+/// The number of blocks that are requested singly, at once, if no peer answers a request for several.
+const MAX_SINGLE_REQUESTS: usize = 8;
+/// Above the longest supported round trip.
+const MASTER_HEDGE_DELAY: Duration = Duration::from_millis(700);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Reads the response to [`Request::MasterBlocks`]. Returns `None` if the first block is absent.
+pub(crate) async fn collect_master_blocks<F: Future<Output = Option<Arc<FinalMasterBlock>>>>(
+    heights: &[u64],
+    read_block: impl Fn(u64) -> F,
+) -> Option<MasterBlocks> {
+    let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    while byte_count < MAX_RESPONSE_BYTES
+        && blocks.len() < heights.len().min(MAX_REQUESTED_BLOCKS)
+        && let Some(block) = read_block(heights[blocks.len()]).await
+    {
+        byte_count += borsh::object_length(&block).ok()?;
+        blocks.push(block);
+    }
+    (!blocks.is_empty()).then_some(blocks)
+}
+
+/// Returns the final block at the first of `heights`. If the log has no intact copy, this fetches it
+/// with the following missing ones, from any replica or from the archive.
+pub(crate) async fn restore_master_block(
+    process: &Process,
+    heights: impl Iterator<Item = u64>,
+) -> Option<Arc<FinalMasterBlock>> {
+    let (master, peers) = (&process.master, &process.peers);
+    let mut heights = heights.take(MAX_REQUESTED_BLOCKS).peekable();
+    let height = *heights.peek()?;
+    let read_block =
+        async || (master.read_block(height).await).filter(|_| master.is_stored(height));
+    if let Some(block) = read_block().await {
+        return Some(block);
+    }
+    let heights = &Vec::from_iter(heights.filter(|height| !master.is_stored(*height)));
+    let request = Request::MasterBlocks {
+        heights: heights.clone(),
+    };
+    let fetch = |peer| peers.request_from::<MasterBlocks>(peer, &request);
+    let import = |blocks: MasterBlocks| async move {
+        for (block, &expected_height) in blocks.into_iter().zip(heights) {
+            let is_stored = block.block.height == expected_height
+                && (master.is_stored(expected_height) || master.import_block(block).await);
+            if !is_stored {
+                break;
+            }
+        }
+        master.is_stored(height).then_some(())
+    };
+    // Every replica is a holder. Repeated calls reach those of every shard.
+    let shard = process.runtime.random_u64() % u64::from(process.genesis.shard_count());
+    let mut providers = peers.rank_providers(&peers.get_holders(ShardId(shard as u8)).providers);
+    providers.extend(process.network.get_topology().list_archivers());
+    let result = peers.fetch_and_decode(providers, MASTER_HEDGE_DELAY, fetch, import);
+    if result.await.is_none() {
+        // This reaches the validators that hold no shard, and those that run release 0.5.0.
+        let heights = &heights[..heights.len().min(MAX_SINGLE_REQUESTS)];
+        let fetch_block = |height: &u64| master.fetch_block(*height, HISTORY_TIMEOUT);
+        join_all(Vec::from_iter(heights.iter().map(fetch_block))).await;
+    }
+    read_block().await
+}
+
+/// Verifies and completes the blocks from `retain_from_master_height`, for [`Process::check_master_blocks`].
+pub(crate) async fn keep_master_blocks(process: Arc<Process>) {
+    let (master, runtime) = (&process.master, &process.runtime);
+    let (mut states, mut timer) = (master.watch_state(), ScrubTimer::new(&process));
+    // The blocks up to this height have been read, or stored by this process, since the last scrub began.
+    let (mut read_height, mut logged_height) = (0, None);
+    loop {
+        let state = states.borrow_and_update().clone();
+        if !master.is_synced() {
+            runtime.timeout(POLL_INTERVAL, states.changed()).await;
+            continue;
+        }
+        let is_scrub = timer.is_due();
+        if is_scrub {
+            timer.start_scrub();
+            read_height = 0;
+        }
+        let (mut needs_sync, mut missing_height) = (false, None);
+        for height in state.retain_from_master_height().max(read_height + 1)..=state.height {
+            // A failed read removes the record from the index.
+            if is_scrub {
+                master.read_block(height).await;
+            }
+            let is_needed = || height >= master.get_state().retain_from_master_height();
+            if !master.is_stored(height) && missing_height.is_none() && is_needed() {
+                if !std::mem::replace(&mut needs_sync, true) {
+                    *process.master_coverage.lock() = MasterCoverage::UnverifiedFrom(height);
+                }
+                let block = restore_master_block(&process, height..=state.height).await;
+                missing_height = (block.is_none() && is_needed()).then_some(height);
+            }
+        }
+        if is_scrub {
+            timer.finish_scrub();
+        }
+        // The store reports its own failure, and the process then stops.
+        if needs_sync && process.store.sync().await.is_err() {
+            return;
+        }
+        read_height = missing_height.map_or(state.height, |height| height - 1);
+        *process.master_coverage.lock() = missing_height.map_or(
+            MasterCoverage::VerifiedTo(state.height),
+            MasterCoverage::UnverifiedFrom,
+        );
+        if let Some(master_height) = missing_height
+            && logged_height.replace(master_height) != missing_height
+        {
+            tracing::warn!(
+                master_height,
+                "no replica or archiver has sent a needed master block"
+            );
+        }
+        runtime.timeout(POLL_INTERVAL, states.changed()).await;
+    }
+}
