@@ -14,7 +14,7 @@ use object_store::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, s3_listing::ListingCheckConnector};
 
 /// Callers retry without limit and report each failure, so the client gives up early.
 const MAX_RETRY_COUNT: usize = 2;
@@ -95,6 +95,7 @@ impl S3Config {
         let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(provider))
             .with_endpoint(endpoint)
+            .with_http_connector(ListingCheckConnector)
             .with_region(&self.region)
             .with_bucket_name(&self.bucket)
             .with_client_options(options)

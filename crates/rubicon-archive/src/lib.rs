@@ -21,6 +21,7 @@ mod progress;
 pub mod protocol;
 mod reader;
 mod remote;
+mod s3_listing;
 mod shard_blocks;
 mod snapshots;
 mod storage;

@@ -121,6 +121,8 @@ impl Archive {
 
     async fn put_object(&self, name: &str, bytes: Bytes, mode: PutMode) -> Result<bool> {
         let (path, byte_count) = (Path::from(name), bytes.len() as u64);
+        // `object_store` reports every status 409 as `AlreadyExists`, also that of a refused overwrite.
+        let is_creation = mode == PutMode::Create;
         match self
             .get_store()?
             .put_opts(&path, bytes.into(), mode.into())
@@ -130,7 +132,7 @@ impl Archive {
                 metrics::counter!("rubicon_archive_written_bytes_total").increment(byte_count);
                 Ok(true)
             }
-            Err(object_store::Error::AlreadyExists { .. }) => Ok(false),
+            Err(object_store::Error::AlreadyExists { .. }) if is_creation => Ok(false),
             Err(error) => Err(error.into()),
         }
     }
@@ -140,5 +142,61 @@ pub(crate) fn ignore_missing<T>(result: object_store::Result<T>) -> Result<Optio
     match result {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         result => Ok(Some(result?)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::{
+        io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+        net::TcpListener,
+    };
+
+    use super::*;
+    use crate::S3Config;
+
+    /// An archive on an S3 server that sends one response to every request without a body.
+    async fn open_mock_archive(status: u16, body: &str) -> Archive {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "access_key_id = 'a'\nsecret_access_key = 'b'").unwrap();
+        let config = ArchiveConfig::S3(S3Config {
+            endpoint: format!("http://{}", listener.local_addr().unwrap()),
+            region: "test".into(),
+            bucket: "test".into(),
+            credentials_file: file.path().into(),
+        });
+        let response = format!(
+            "HTTP/1.1 {status} \r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let mut lines = BufReader::new(&mut stream).lines();
+                while (lines.next_line().await.unwrap()).is_some_and(|line| !line.is_empty()) {}
+                stream.write_all(response.as_bytes()).await.unwrap();
+            }
+        });
+        Archive::open(&config, Hash::ZERO).unwrap()
+    }
+
+    #[tokio::test]
+    async fn successful_response_without_a_listing_is_an_error() {
+        for body in ["<!DOCTYPE html><html><body>Sign in</body></html>", "<Error/>"] {
+            let archive = open_mock_archive(200, body).await;
+            for result in [archive.list_objects("a").await, archive.list_directories("a").await] {
+                assert!(matches!(result, Err(ArchiveError::Unavailable(_))), "{result:?}");
+            }
+        }
+        let body = "<?xml version='1.0'?>\n<ListBucketResult xmlns='urn:s3'></ListBucketResult>";
+        let archive = open_mock_archive(200, body).await;
+        assert_eq!(archive.list_objects("a").await, Ok(Vec::new()));
+    }
+
+    #[tokio::test]
+    async fn refused_overwrite_is_an_error() {
+        let archive = open_mock_archive(409, "<Error><Code>OperationAborted</Code></Error>").await;
+        let result = archive.replace_object("a", Bytes::new()).await;
+        assert!(matches!(result, Err(ArchiveError::Unavailable(_))), "{result:?}");
     }
 }
