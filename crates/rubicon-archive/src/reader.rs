@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block, Engine, EngineOf};
-use rubicon_master::{FinalMasterBlock, FinalityError, FinalityVerifier, MasterState, StateProof};
+use rubicon_master::{
+    BlockSummary, FinalMasterBlock, FinalityError, FinalityVerifier, MasterState, StateProof,
+};
 use rubicon_types::{ApprovedEpochStart, BaseConfig, Genesis, Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
@@ -32,6 +34,8 @@ struct ReaderState<A> {
     genesis: Arc<Genesis>,
     chain_id: Hash,
     verifier: FinalityVerifier,
+    /// Whether a damaged epoch start or master block counts as missing.
+    skips_damaged_objects: bool,
     /// Set once the epoch starts have been read.
     epochs_read: OnceCell<()>,
     master_streams: StreamReaders<MasterObject>,
@@ -46,11 +50,17 @@ impl<A: Application> ArchiveReader<A> {
     /// Creates a reader. It sends no request.
     pub fn new(application: A, archive: Archive, genesis: Arc<Genesis>) -> Self {
         let verifier = FinalityVerifier::new(&genesis);
-        Self::from_verifier(application, archive, genesis, verifier)
+        Self::from_verifier(application, archive, genesis, verifier, false)
     }
 
     /// A reader that shares the epochs, but reads every object from the storage again.
     pub fn clone_without_cache(&self) -> Self {
+        self.with_damage_policy(self.0.skips_damaged_objects)
+    }
+
+    /// Like [`Self::clone_without_cache`]. With `skips_damaged_objects`, a damaged epoch start or
+    /// master block counts as missing, so a search continues past it.
+    pub fn with_damage_policy(&self, skips_damaged_objects: bool) -> Self {
         let ReaderState {
             application,
             archive,
@@ -63,7 +73,15 @@ impl<A: Application> ArchiveReader<A> {
             archive.clone(),
             genesis.clone(),
             verifier.clone(),
+            skips_damaged_objects,
         )
+    }
+
+    pub(crate) fn apply_damage_policy<T>(&self, result: Result<Option<T>>) -> Result<Option<T>> {
+        match result {
+            Err(ArchiveError::Invalid { .. }) if self.0.skips_damaged_objects => Ok(None),
+            result => result,
+        }
     }
 
     /// Makes this reader and its clones read every object from the storage again.
@@ -77,6 +95,7 @@ impl<A: Application> ArchiveReader<A> {
         archive: Archive,
         genesis: Arc<Genesis>,
         verifier: FinalityVerifier,
+        skips_damaged_objects: bool,
     ) -> Self {
         Self(Arc::new(ReaderState {
             application,
@@ -84,6 +103,7 @@ impl<A: Application> ArchiveReader<A> {
             chain_id: genesis.compute_chain_id(),
             verifier,
             genesis,
+            skips_damaged_objects,
             epochs_read: OnceCell::new(),
             master_streams: Mutex::default(),
             shard_streams: Mutex::default(),
@@ -109,7 +129,8 @@ impl<A: Application> ArchiveReader<A> {
     pub async fn read_epoch_starts(&self) -> Result<Vec<ApprovedEpochStart>> {
         for epoch in self.verifier().latest_epoch().number() + 1.. {
             let name = format_epoch_start_name(epoch);
-            let Some(start) = self.archive().read_value(&name).await? else {
+            let start = self.archive().read_value(&name).await;
+            let Some(start) = self.apply_damage_policy(start)? else {
                 break;
             };
             self.verifier()
@@ -150,6 +171,13 @@ impl<A: Application> ArchiveReader<A> {
             .find_master_block(height)
             .await?
             .map(|(block, _)| Arc::new(block)))
+    }
+
+    /// The summary of the master block at `height`, if it has `hash`. No signature is checked.
+    pub async fn read_summary(&self, height: u64, hash: Hash) -> Result<Option<BlockSummary>> {
+        let found = self.apply_damage_policy(self.find_unverified_block(height).await)?;
+        let summary = found.map(|(block, _)| block.summary);
+        Ok(summary.filter(|summary| summary.hash() == hash))
     }
 
     /// The lowest height in `from_height..end_height` at which the archive may have a master block.
@@ -361,7 +389,7 @@ impl<A: Application> ArchiveReader<A> {
         &self,
         height: u64,
     ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
-        let found = self.find_unverified_block(height).await?;
+        let found = self.apply_damage_policy(self.find_unverified_block(height).await)?;
         if let Some((block, _)) = &found {
             let verify = || self.verifier().verify_proof(&block.summary, &block.proof);
             let mut result = verify();
@@ -369,8 +397,10 @@ impl<A: Application> ArchiveReader<A> {
                 self.read_epoch_starts().await?;
                 result = verify();
             }
-            let name = format_args!("archived master block {height}");
-            result.map_err(|error| ArchiveError::new_invalid(name, error))?;
+            if let Err(error) = result {
+                let name = format_args!("archived master block {height}");
+                return self.apply_damage_policy(Err(ArchiveError::new_invalid(name, error)));
+            }
         }
         Ok(found)
     }

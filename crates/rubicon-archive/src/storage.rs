@@ -182,10 +182,19 @@ mod tests {
 
     #[tokio::test]
     async fn successful_response_without_a_listing_is_an_error() {
-        for body in ["<!DOCTYPE html><html><body>Sign in</body></html>", "<Error/>"] {
+        for body in [
+            "<!DOCTYPE html><html><body>Sign in</body></html>",
+            "<Error/>",
+        ] {
             let archive = open_mock_archive(200, body).await;
-            for result in [archive.list_objects("a").await, archive.list_directories("a").await] {
-                assert!(matches!(result, Err(ArchiveError::Unavailable(_))), "{result:?}");
+            for result in [
+                archive.list_objects("a").await,
+                archive.list_directories("a").await,
+            ] {
+                assert!(
+                    matches!(result, Err(ArchiveError::Unavailable(_))),
+                    "{result:?}"
+                );
             }
         }
         let body = "<?xml version='1.0'?>\n<ListBucketResult xmlns='urn:s3'></ListBucketResult>";
@@ -197,6 +206,9 @@ mod tests {
     async fn refused_overwrite_is_an_error() {
         let archive = open_mock_archive(409, "<Error><Code>OperationAborted</Code></Error>").await;
         let result = archive.replace_object("a", Bytes::new()).await;
-        assert!(matches!(result, Err(ArchiveError::Unavailable(_))), "{result:?}");
+        assert!(
+            matches!(result, Err(ArchiveError::Unavailable(_))),
+            "{result:?}"
+        );
     }
 }

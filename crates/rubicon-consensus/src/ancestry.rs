@@ -106,10 +106,25 @@ pub(crate) async fn read_ancestor(chain: &CommittedChain, height: u64) -> Option
 
 /// The block at `height` in the file with the content `bytes`.
 pub(crate) fn prove_from_file(bytes: &[u8], height: u64) -> Option<ProvenBlock> {
+    prove_entry(decode_entries(bytes)?, height)
+}
+
+fn decode_entries(bytes: &[u8]) -> Option<Entries> {
     match decode(bytes).ok()? {
-        (FORMAT_VERSION, entries) => prove_entry(entries, height),
+        (FORMAT_VERSION, entries) => Some(entries),
         _ => None,
     }
+}
+
+/// Reads the summaries in the intact ancestry files of `store`, without verifying them.
+pub async fn read_stored_summaries(store: &Store) -> Vec<BlockSummary> {
+    let mut summaries = Vec::new();
+    for height in store.list_snapshots(MASTER_SHARD) {
+        let bytes = store.read_snapshot(MASTER_SHARD, height).await;
+        let entries = bytes.ok().and_then(|bytes| decode_entries(&bytes));
+        summaries.extend(entries.into_iter().flatten().map(|(summary, _)| summary));
+    }
+    summaries
 }
 
 /// Asks the validators, from `provider` on, until one proves its block at `height`. Only those

@@ -49,6 +49,7 @@ use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Genesis, SecretKey};
 use tokio::sync::watch;
 
+pub use ancestry::read_stored_summaries;
 use committed::CommittedChain;
 use driver::{ReplicaLink, ValidatorParts, run_journal_pruning};
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};

@@ -1,6 +1,6 @@
 //! Follows the master chain, and indexes one master block at a time.
 
-use std::{sync::Arc, time::Duration};
+use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_ledger::Payments;
@@ -46,6 +46,7 @@ pub(crate) async fn follow_chain(
     database: &Arc<Database>,
     history: &History,
     forks: &ForkGuard,
+    checkpoint_request_path: &Path,
     mut shutdown: impl Future<Output = ()> + Unpin,
 ) -> Result<Exit> {
     let tip = database.get_tip();
@@ -88,7 +89,12 @@ pub(crate) async fn follow_chain(
         {
             database.run_job(|reader| reader.expire_blocks()).await?;
         }
-        if checkpoints.is_due(is_stalled) {
+        if checkpoint_request_path.exists() {
+            checkpoints.close().await?;
+            checkpoints = Checkpoints::new(database.clone());
+            // If this fails, the requester reports its timeout.
+            let _ = fs::remove_file(checkpoint_request_path);
+        } else if checkpoints.is_due(is_stalled) {
             checkpoints.start_checkpoint().await?;
         }
     }

@@ -26,6 +26,7 @@ use crate::{
     follower::{Exit, follow_chain},
     fork::ForkGuard,
     gaps::{count_incomplete_heights, wait_for_restored_block},
+    offline::{CHECKPOINT_REQUEST_FILE, INDEX_DIRECTORY, LOCK_FILE, list_generations},
     service::Limits,
     tip::Tip,
     v1,
@@ -67,7 +68,7 @@ struct DirectoryLock(File);
 
 impl DirectoryLock {
     fn acquire(data_directory: &Path) -> Result<Self> {
-        let file = File::create(data_directory.join("index.lock"))?;
+        let file = File::create(data_directory.join(LOCK_FILE))?;
         match file.try_lock() {
             Ok(()) => Ok(Self(file)),
             Err(TryLockError::WouldBlock) => Err(IndexerError::Locked),
@@ -145,7 +146,8 @@ impl Indexer {
             // A subscriber gets each entry once, so its balance must be known by then.
             let index_blocks = async {
                 write_opening_anchors(&database, history, &config.load_opening_state).await?;
-                follow_chain(&database, history, forks, &mut shutdown).await
+                let request_path = config.data_directory.join(CHECKPOINT_REQUEST_FILE);
+                follow_chain(&database, history, forks, &request_path, &mut shutdown).await
             };
             let exit = tokio::select! {
                 exit = index_blocks => exit,
@@ -196,6 +198,8 @@ impl Indexer {
 
     async fn wait_for_recovery(&self) {
         while self.0.forks.check_chain().is_err() {
+            // The tip of a halted indexer is durable.
+            let _ = fs::remove_file(self.0.config.data_directory.join(CHECKPOINT_REQUEST_FILE));
             tokio::time::sleep(RECOVERY_POLL_INTERVAL).await;
             // Each response of a replica brings its epoch starts.
             self.0.history.fetch_master_height().await;
@@ -232,7 +236,7 @@ impl Indexer {
 
 impl IndexerConfig {
     fn get_index_directory(&self) -> PathBuf {
-        self.data_directory.join("index")
+        self.data_directory.join(INDEX_DIRECTORY)
     }
 
     fn get_database_directory(&self, generation: u64) -> PathBuf {
@@ -248,11 +252,7 @@ impl IndexerConfig {
 
     /// Deletes every generation but the newest, which it returns.
     fn delete_old_generations(&self) -> Result<u64> {
-        let mut generations: Vec<u64> = Vec::new();
-        for entry in fs::read_dir(self.get_index_directory())? {
-            generations.extend(entry?.file_name().to_string_lossy().parse::<u64>());
-        }
-        generations.sort_unstable();
+        let mut generations = list_generations(&self.get_index_directory())?;
         let newest = generations.pop().unwrap_or(0);
         for generation in generations {
             // A compaction may still create files there. The next start tries again.

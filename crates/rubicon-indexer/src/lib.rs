@@ -14,6 +14,7 @@
 //! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
 //! | `reader`, `evidence`, `statement`, `cursor`, `trace`, `export` | Answer queries |
 //! | `scan`, `message_rows` | List executed messages from the archive alone |
+//! | `offline`, `master_blocks` | Show a recovery what the index holds |
 //! | `service` | The gRPC calls |
 //! | `v1` | Moves the history of a 0.3.0 indexer to the archive |
 
@@ -32,7 +33,9 @@ mod inbound;
 mod indexer;
 mod ingest;
 mod keys;
+mod master_blocks;
 mod message_rows;
+mod offline;
 mod prefetch;
 mod reader;
 mod references;
@@ -48,7 +51,9 @@ mod v1;
 
 pub use error::IndexerError;
 pub use indexer::{Indexer, IndexerConfig};
+pub use master_blocks::IndexedMasterBlock;
 pub use message_rows::{BlockMessages, MessageRow};
+pub use offline::IndexSnapshot;
 pub use scan::ArchiveScanner;
 
 type ArchiveReader = rubicon_archive::ArchiveReader<rubicon_ledger::PaymentsApplication>;

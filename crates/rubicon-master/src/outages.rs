@@ -36,10 +36,23 @@ impl Outages {
         self.0.len() < MAX_OUTAGES || self.0[0].height <= height
     }
 
+    /// The lowest height, up to `max_height`, of an outage that only one of the lists has although
+    /// both cover it. Both states must be at `max_height` or above.
+    pub fn find_divergence(&self, other: &Self, max_height: u64) -> Option<u64> {
+        let heights = [(self, other), (other, self)]
+            .map(|(own, other)| own.find_missing_outage(max_height, other));
+        heights.into_iter().flatten().min()
+    }
+
     /// Whether `other` lists an outage that this list, of the state at `height`, should have too.
     pub(crate) fn lacks_outage_of(&self, height: u64, other: &Self) -> bool {
-        other.0.iter().any(|entry| {
+        self.find_missing_outage(height, other).is_some()
+    }
+
+    fn find_missing_outage(&self, height: u64, other: &Self) -> Option<u64> {
+        let entry = other.0.iter().find(|entry| {
             entry.height <= height && self.covers_height(entry.height) && !self.0.contains(entry)
-        })
+        });
+        entry.map(|entry| entry.height)
     }
 }

@@ -67,10 +67,12 @@ impl Plan {
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
         check_stopped(&self.deployment)?;
-        self.verify_data(&self.open_data(application).await?)
-            .await?;
+        let state = self
+            .verify_data(&self.open_data(application).await?)
+            .await?
+            .1;
         let review = self
-            .review_loss(application, options, drops_final_blocks)
+            .review_loss(application, &state, options, drops_final_blocks)
             .await?;
         keys.iter().try_for_each(|key| self.write_approval(key))?;
         Ok(review)
@@ -99,7 +101,6 @@ impl Plan {
             application,
             &self.deployment.genesis,
             &[self.get_store_directory()],
-            None,
         )
         .await
     }
@@ -124,6 +125,7 @@ impl Plan {
     async fn review_loss(
         &self,
         application: &impl Recoverable,
+        state: &Arc<MasterState>,
         options: &SourceOptions,
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
@@ -135,7 +137,7 @@ impl Plan {
             list_branches(&sources).await?,
             self.trace_parent(&sources).await?,
         );
-        let dropped = DroppedHistory::find(&branches, &chosen, self.start.parent_height).await?;
+        let dropped = DroppedHistory::find(&branches, &chosen, state).await?;
         let loss = dropped.measure_loss();
         loss.check_consent(drops_final_blocks)?;
         dropped.check_start(&self.start)?;

@@ -1,16 +1,19 @@
 //! The plan directory, which operators pass from machine to machine.
 
 use std::{
+    fs,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{BlockSummary, FinalityVerifier};
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store, StoreConfig};
-use rubicon_types::{ApprovedEpochStart, Epoch, EpochStart, Genesis, ShardSet, StartReason};
+use rubicon_types::{
+    ApprovedEpochStart, Epoch, EpochStart, Genesis, ShardSet, StartReason, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,7 +22,10 @@ use crate::{
 
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const PLAN_FILE: &str = "plan.json";
-const STORE_DIRECTORY: &str = "final_state";
+pub(crate) const STORE_DIRECTORY: &str = "final_state";
+/// In the store directory: the Borsh list of the summaries of the parent and its ancestors. With
+/// them, an approver compares blocks that are older than the plan's.
+const ANCESTORS_FILE: &str = "ancestors";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -67,7 +73,7 @@ impl Plan {
         );
         let store_directory = directory.join(STORE_DIRECTORY);
         files::remove_directory(&store_directory)?;
-        let disk = FileDisk::open(store_directory)?;
+        let disk = FileDisk::open(&store_directory)?;
         let store = create_store(
             runtime,
             disk,
@@ -82,6 +88,13 @@ impl Plan {
         let shards = ShardSet::all(deployment.genesis.shard_count());
         Assembly::write(&candidate.branch, &candidate.state, &store, shards).await?;
         store.close().await?;
+        let ancestors = candidate
+            .branch
+            .list_ancestors(candidate.state.height)
+            .await?;
+        files::write_atomically(&store_directory.join(ANCESTORS_FILE), |writer| {
+            writer.write_all(&encode(&ancestors))
+        })?;
         (candidate.dropped)
             .write_payments(candidate.branch.sources, directory)
             .await?;
@@ -150,6 +163,16 @@ impl Plan {
     pub(crate) fn get_store_directory(&self) -> PathBuf {
         self.directory.join(STORE_DIRECTORY)
     }
+}
+
+/// The unverified summaries in `store_directory`, if it belongs to a plan that has them.
+pub(crate) fn read_ancestors(store_directory: &Path) -> Result<Vec<BlockSummary>> {
+    let path = store_directory.join(ANCESTORS_FILE);
+    if !path.exists() {
+        return Ok(Vec::new());
+    }
+    let read = || anyhow::Ok(decode(&fs::read(&path)?)?);
+    read().with_context(|| format!("cannot read {}", path.display()))
 }
 
 /// Creates a store on an empty `disk`. Nothing else uses the disk, so snapshots have no rate limit.

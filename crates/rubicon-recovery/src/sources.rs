@@ -1,7 +1,8 @@
-//! The data directories and the archive from which a recovery reads. Nothing in them is trusted.
+//! The data directories, indexes and archive from which a recovery reads. Nothing in them is trusted.
 
 use std::{
-    collections::BTreeMap,
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
     fs,
     path::{Path, PathBuf},
     sync::Arc,
@@ -13,10 +14,13 @@ use rubicon_archive::{
 };
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::{Application, Block, Engine, EngineOf};
+use rubicon_indexer::IndexedMasterBlock;
 use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
-use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet};
+use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, StartReason};
+
+use crate::{branch::Branch, indexes::IndexSource, plan::read_ancestors};
 
 /// Selects what [`Sources::open`] reads, besides the deployment's data directories on this machine.
 #[derive(Clone, Debug, Default)]
@@ -27,6 +31,8 @@ pub struct SourceOptions {
     pub archive_directory: Option<PathBuf>,
     /// Reads no archive.
     pub skips_archive: bool,
+    /// Reads no indexer's database.
+    pub skips_indexers: bool,
     /// Treats damaged objects of the archive as missing.
     pub skips_damaged_objects: bool,
 }
@@ -66,7 +72,7 @@ impl<A: Application> DataDirectory<A> {
 pub(crate) struct KnownBlock {
     /// It has a state if the block is a checkpoint.
     pub proven: ProvenBlock,
-    /// `None` if only the evidence of a fork shows the block.
+    /// `None` if only the evidence of a fork or an index shows the block.
     pub full: Option<Arc<FinalMasterBlock>>,
 }
 
@@ -77,15 +83,20 @@ pub struct Sources<A: Application> {
     pub(crate) chain_id: Hash,
     pub(crate) finality: FinalityVerifier,
     pub(crate) directories: Vec<DataDirectory<A>>,
+    pub(crate) indexes: Vec<IndexSource>,
     pub(crate) archive: Option<ArchiveReader<A>>,
     skips_damaged_objects: bool,
     /// For each shard, the master height up to which it is archived.
     pub(crate) archive_progress: Vec<u64>,
     /// The archive's highest master block that no earlier recovery has dropped.
     pub(crate) archive_tip: Option<BlockSummary>,
+    /// The result of [`Branch::collect_archive_hashes`].
+    pub(crate) archive_hashes: BTreeMap<u64, Hash>,
     /// The local configurations, which locate the opening states.
     pub(crate) configs: Vec<NodeConfig>,
     pub(crate) blocks: BTreeMap<Hash, KnownBlock>,
+    /// Unverified summaries of pruned blocks. One counts only as the parent of a verified block.
+    ancestors: BTreeMap<Hash, BlockSummary>,
 }
 
 impl<A: Application> Sources<A> {
@@ -120,15 +131,30 @@ impl<A: Application> Sources<A> {
             );
         }
         let mut sources = Self {
-            application: application.clone(),
             configs,
-            skips_damaged_objects: options.skips_damaged_objects,
-            ..Self::read(application, &deployment.genesis, &paths, archive).await?
+            ..Self::new(
+                application,
+                &deployment.genesis,
+                archive,
+                options.skips_damaged_objects,
+            )?
         };
-        sources.check_archive().await?;
+        // The archive's starts come first, so that another source's cannot hide a conflicting one.
+        sources
+            .read_archive(async |archive| archive.read_epoch_starts().await)
+            .await?;
+        if !options.skips_indexers {
+            sources.open_indexes(&options.data_directories).await?;
+        }
+        sources.read_directories(&paths).await?;
+        sources.archive_progress = sources
+            .read_archive(async |archive| archive.read_progress().await)
+            .await?;
         let tip = sources
             .read_archive(async |archive| archive.read_tip(options.skips_damaged_objects).await);
         sources.archive_tip = tip.await?.map(|block| block.summary.clone());
+        sources.check_archive().await?;
+        sources.archive_hashes = Branch::collect_archive_hashes(&sources).await?;
         Ok(sources)
     }
 
@@ -137,7 +163,9 @@ impl<A: Application> Sources<A> {
         let height = self.archive_progress.iter().copied().max().unwrap_or(0);
         self.read_archive(async |archive| {
             archive.check_markers().await?;
-            if height > 0 && archive.read_master_block(height).await?.is_none() {
+            if height > self.get_max_archive_height()
+                || (height > 0 && archive.read_master_block(height).await?.is_none())
+            {
                 return Err(ArchiveError::Invalid {
                     name: "the archive".into(),
                     reason: format!(
@@ -150,24 +178,32 @@ impl<A: Application> Sources<A> {
         .await
     }
 
-    /// Reads exactly the data directories at `paths`, and `archive`.
+    /// Reads exactly the data directories at `paths`.
     pub(crate) async fn read(
         application: &A,
         genesis: &Genesis,
         paths: &[PathBuf],
+    ) -> Result<Self> {
+        let mut sources = Self::new(application, genesis, None, false)?;
+        sources.read_directories(paths).await?;
+        Ok(sources)
+    }
+
+    fn new(
+        application: &A,
+        genesis: &Genesis,
         archive: Option<ArchiveConfig>,
+        skips_damaged_objects: bool,
     ) -> Result<Self> {
         let (genesis, chain_id) = (Arc::new(genesis.clone()), genesis.compute_chain_id());
         let archive = archive
             .map(|config| Archive::open(&config, chain_id))
             .transpose()?;
-        let archive = archive
-            .map(|archive| ArchiveReader::new(application.clone(), archive, genesis.clone()));
-        let mut directories = paths
-            .iter()
-            .map(|path| DataDirectory::open(path, &genesis))
-            .collect::<Result<Vec<_>>>()?;
-        let mut sources = Self {
+        let archive = archive.map(|archive| {
+            ArchiveReader::new(application.clone(), archive, genesis.clone())
+                .with_damage_policy(skips_damaged_objects)
+        });
+        Ok(Self {
             application: application.clone(),
             finality: match &archive {
                 Some(archive) => archive.verifier().clone(),
@@ -176,31 +212,104 @@ impl<A: Application> Sources<A> {
             genesis,
             chain_id,
             archive,
-            skips_damaged_objects: false,
+            skips_damaged_objects,
             directories: Vec::new(),
+            indexes: Vec::new(),
             archive_progress: Vec::new(),
             archive_tip: None,
+            archive_hashes: BTreeMap::new(),
             configs: Vec::new(),
             blocks: BTreeMap::new(),
-        };
-        sources.add_epoch_starts(&directories).await?;
-        sources.archive_progress = sources
-            .read_archive(async |archive| archive.read_progress().await)
-            .await?;
-        for directory in &mut directories {
-            sources.add_master_blocks(directory).await;
-            sources.add_fork_evidence(directory).await;
-        }
-        Ok(Self {
-            directories,
-            ..sources
+            ancestors: BTreeMap::new(),
         })
     }
 
-    async fn add_epoch_starts(&self, directories: &[DataDirectory<A>]) -> Result<()> {
-        if let Some(archive) = &self.archive {
-            archive.read_epoch_starts().await.context(ARCHIVE_FAILURE)?;
+    /// Opens the indexes of the local indexers, and those in `data_directories`.
+    async fn open_indexes(&mut self, data_directories: &[PathBuf]) -> Result<()> {
+        let indexers = (self.configs.iter()).filter(|config| config.role == RoleKind::Indexer);
+        for path in (indexers.map(|config| &config.data_directory)).chain(data_directories) {
+            (self.indexes).extend(IndexSource::open(path, &self.genesis, &self.finality).await?);
         }
+        Ok(())
+    }
+
+    async fn read_directories(&mut self, paths: &[PathBuf]) -> Result<()> {
+        let mut directories = (paths.iter())
+            .filter(|path| self.indexes.iter().all(|index| index.path != **path))
+            .map(|path| DataDirectory::open(path, &self.genesis))
+            .collect::<Result<Vec<_>>>()?;
+        self.add_epoch_starts(&directories).await?;
+        for directory in &mut directories {
+            self.add_master_blocks(directory).await;
+            self.add_fork_evidence(directory).await;
+            let summaries = rubicon_consensus::read_stored_summaries(&directory.store).await;
+            let summaries = summaries
+                .into_iter()
+                .chain(read_ancestors(&directory.path)?);
+            (self.ancestors).extend(summaries.map(|summary| (summary.hash(), summary)));
+        }
+        for index in &self.indexes {
+            if let Some(IndexedMasterBlock { proven, .. }) =
+                index.find_final_block(u64::MAX).await?
+            {
+                (self.blocks.entry(proven.summary.hash()))
+                    .or_insert(KnownBlock { proven, full: None });
+            }
+        }
+        for directory in &directories {
+            self.add_notarized_blocks(directory).await;
+        }
+        self.directories = directories;
+        Ok(())
+    }
+
+    /// Completes the blocks whose finality a validator had not yet logged when it stopped.
+    async fn add_notarized_blocks(
+        &mut self,
+        DataDirectory { store, records, .. }: &DataDirectory<A>,
+    ) {
+        if self.blocks.values().all(|known| known.full.is_some()) {
+            return;
+        }
+        for block in rubicon_consensus::read_stored_notarizations(store, records)
+            .await
+            .1
+        {
+            if let Some(known) = self.blocks.get_mut(&block.hash()) {
+                let proof = known.proven.finality.clone();
+                (known.full).get_or_insert_with(|| Arc::new(FinalMasterBlock { block, proof }));
+            }
+        }
+    }
+
+    pub(crate) fn find_summary(&self, hash: &Hash) -> Option<&BlockSummary> {
+        let known = self.blocks.get(hash).map(|known| &known.proven.summary);
+        known.or_else(|| self.ancestors.get(hash))
+    }
+
+    /// The archive's tip, and each of `blocks` that is not the parent of another, highest first.
+    pub(crate) fn list_tips(&self) -> Vec<BlockSummary> {
+        let summaries = self.blocks.values().map(|known| &known.proven.summary);
+        let parents = BTreeSet::from_iter(summaries.clone().map(|summary| summary.parent_hash));
+        let tips = summaries.filter(|summary| !parents.contains(&summary.hash()));
+        let mut tips = Vec::from_iter(tips.chain(&self.archive_tip).cloned());
+        tips.sort_by_key(|tip| Reverse(tip.height));
+        tips
+    }
+
+    /// The `parent_height` of the latest recovery, or 0.
+    pub(crate) fn get_last_recovery_height(&self) -> u64 {
+        let starts = self
+            .finality
+            .iter_starts_after(0)
+            .map(|approved| &approved.start);
+        let recovery = starts
+            .filter(|start| start.reason == StartReason::Recovery)
+            .last();
+        recovery.map_or(0, |start| start.parent_height)
+    }
+
+    async fn add_epoch_starts(&self, directories: &[DataDirectory<A>]) -> Result<()> {
         for DataDirectory {
             path,
             store,
@@ -316,11 +425,15 @@ impl<A: Application> Sources<A> {
         BatchCodec::new(self.chain_id, Default::default())
     }
 
-    /// Reads a block of any branch, with the accounts of whichever data directory can decode it.
+    /// Reads a block of any branch, with `codec` or the accounts of any data directory.
     pub(crate) async fn read_dropped_block(
         &self,
+        codec: &BatchCodec,
         header: &Header,
     ) -> Result<Option<Arc<Block<A::Executor>>>> {
+        if let Some(block) = self.read_shard_block(codec, header).await? {
+            return Ok(Some(block));
+        }
         let engine = self.create_engine(header.shard);
         for directory in &self.directories {
             let codec =
@@ -331,7 +444,7 @@ impl<A: Application> Sources<A> {
                 return Ok(Some(block));
             }
         }
-        self.read_shard_block(&self.create_codec(), header).await
+        Ok(None)
     }
 
     pub(crate) fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {

@@ -1,6 +1,6 @@
 //! Finds the branches of the final chain, how far each can be restored, and what choosing it drops.
 
-use std::{cmp::Reverse, collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use rubicon_engine::Application;
@@ -20,7 +20,7 @@ use crate::{
 pub struct Report {
     /// The latest epoch that any source knows. A recovery starts the next one.
     pub epoch: u32,
-    /// Each data directory, then the archive.
+    /// Each replica's data directory, then each indexer's, then the archive.
     pub sources: Vec<SourceReport>,
     /// The chain time of the newest known final block. No source shows whether later ones existed.
     pub known_until_ms: Option<u64>,
@@ -122,7 +122,7 @@ impl<'a, A: Application> Survey<'a, A> {
                 loss: Loss::default(),
             };
             if let Some(state) = state {
-                let dropped = DroppedHistory::find(&branches, branch, state.height).await?;
+                let dropped = DroppedHistory::find(&branches, branch, &state).await?;
                 entry.restorable = Some(BlockReport {
                     height: state.height,
                     hash: state.block_hash,
@@ -166,19 +166,8 @@ impl<'a, A: Application> Survey<'a, A> {
 pub(crate) async fn list_branches<A: Application>(
     sources: &Sources<A>,
 ) -> Result<Vec<Branch<'_, A>>> {
-    let summaries = sources.blocks.values().map(|known| &known.proven.summary);
-    let parents: BTreeSet<_> = summaries
-        .clone()
-        .map(|summary| summary.parent_hash)
-        .collect();
-    let mut tips: Vec<_> = summaries
-        .filter(|summary| !parents.contains(&summary.hash()))
-        .cloned()
-        .collect();
-    tips.extend(sources.archive_tip.clone());
-    tips.sort_by_key(|tip| Reverse(tip.height));
     let mut branches = Vec::new();
-    for tip in tips {
+    for tip in sources.list_tips() {
         if list_containing_branches(&branches, &tip).await?.is_empty() {
             branches.push(Branch::trace(sources, tip).await?);
         }
@@ -213,6 +202,11 @@ async fn describe_sources<A: Application>(
             tip,
             directory.has_fork_evidence,
         ));
+    }
+    for index in &sources.indexes {
+        let tip = index.find_final_block(u64::MAX).await?;
+        let name = index.path.display().to_string();
+        entries.push((name, tip.map(|block| block.proven.summary), false));
     }
     if sources.archive.is_some() {
         entries.push(("archive".into(), sources.archive_tip.clone(), false));

@@ -241,7 +241,7 @@ async fn open_local_logs<A: Application>(
         .map(|config| config.data_directory)
         .filter(|path| path.is_dir())
         .collect();
-    Sources::read(application, &deployment.genesis, &paths, None).await
+    Sources::read(application, &deployment.genesis, &paths).await
 }
 
 /// The notarized or finalized block of the highest view in the latest epoch, with its ancestors.

@@ -65,6 +65,9 @@ pub struct SourceArguments {
     /// Do not read the archive.
     #[arg(long, conflicts_with = "archive")]
     no_archive: bool,
+    /// Do not read the indexers' databases. Payments that only they hold are dropped unreported.
+    #[arg(long)]
+    no_indexer: bool,
     /// Read what is intact in a damaged archive. Final blocks in the rest may be dropped unreported.
     #[arg(long, conflicts_with = "no_archive")]
     skip_damaged_objects: bool,
@@ -76,6 +79,7 @@ impl SourceArguments {
             data_directories: self.data_directories.clone(),
             archive_directory: self.archive.clone(),
             skips_archive: self.no_archive,
+            skips_indexers: self.no_indexer,
             skips_damaged_objects: self.skip_damaged_objects,
         }
     }

@@ -81,11 +81,13 @@ impl Chain {
 
     /// Leaves the gateway, the indexer and the archiver running.
     pub fn kill_replicas(&self) {
-        self.kill_nodes(
-            &[RoleKind::Collator, RoleKind::Verifier]
-                .map(|role| self.list_nodes(role))
-                .concat(),
-        );
+        self.kill_nodes(&self.list_all_replicas());
+    }
+
+    pub fn list_all_replicas(&self) -> Vec<NodeId> {
+        [RoleKind::Collator, RoleKind::Verifier]
+            .map(|role| self.list_nodes(role))
+            .concat()
     }
 
     pub fn list_nodes(&self, role: RoleKind) -> Vec<NodeId> {

@@ -11,28 +11,30 @@ use crate::{
     find_source,
 };
 
-fn list_files(chain: &Chain, archive_directory: &str) -> Vec<PathBuf> {
+pub fn list_files(chain: &Chain, archive_directory: &str) -> Vec<PathBuf> {
     let chain_id = chain.deployment().genesis.compute_chain_id();
     let directory = chain.get_path(format!("archive/{chain_id}/{archive_directory}"));
     let entries = fs::read_dir(directory).unwrap();
     entries.map(|entry| entry.unwrap().path()).collect()
 }
 
+/// Settles a payment, and returns the archive's master objects once they hold it.
+pub fn archive_payment(chain: &Chain, amount: u64) -> Vec<PathBuf> {
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    chain.settle_payment(payer, payee, amount);
+    let get_height = |name| find_source(&chain.inspect_sources(), name)["tip"]["height"].as_u64();
+    let height = get_height("verifier-0-0/data");
+    wait_until("the payment is archived", || {
+        get_height("archive") >= height
+    });
+    list_files(chain, "epoch-1/master/000000000")
+}
+
 #[test]
 fn archived_blocks_beyond_the_marker_are_kept_or_reported() {
     let chain = Chain::start(ChainSpec::for_test_chain(5, 2, 4));
-    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
-    // Returns the archive's master objects once they hold the payment.
-    let archive_payment = |amount| {
-        chain.settle_payment(payer, payee, amount);
-        let get_height =
-            |name| find_source(&chain.inspect_sources(), name)["tip"]["height"].as_u64();
-        let height = get_height("verifier-0-0/data");
-        wait_until("the payment is archived", || {
-            get_height("archive") >= height
-        });
-        list_files(&chain, "epoch-1/master/000000000")
-    };
+    let payee = chain.find_account(ShardId(1));
+    let archive_payment = |amount| archive_payment(&chain, amount);
     let early_paths = archive_payment(1);
     let marker_path = list_files(&chain, "progress").into_iter().min().unwrap();
     let old_marker = fs::read(&marker_path).unwrap();
@@ -40,7 +42,7 @@ fn archived_blocks_beyond_the_marker_are_kept_or_reported() {
     middle_paths.retain(|path| !early_paths.contains(path));
     archive_payment(300);
     chain.supervisor().stop_all().unwrap();
-    for role in [RoleKind::Collator, RoleKind::Verifier] {
+    for role in [RoleKind::Collator, RoleKind::Verifier, RoleKind::Indexer] {
         chain.wipe_disks(&chain.list_nodes(role));
     }
     fs::write(marker_path, old_marker).unwrap();

@@ -6,6 +6,7 @@ mod chain;
 mod common;
 mod known_issues;
 mod loss;
+mod sources;
 
 use std::{fs, time::Duration};
 
@@ -25,14 +26,16 @@ fn find_source<'a>(report: &'a Value, name: &str) -> &'a Value {
 
 fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<u64> {
     let lines = fs::read_to_string(chain.get_path(plan).join("dropped_payments.jsonl")).unwrap();
-    (lines.lines().map(|line| {
-        parse_json(line)["transfers"][0]["amount"]
-            .as_str()
-            .unwrap()
-            .parse()
-            .unwrap()
-    }))
-    .collect()
+    (lines.lines().map(parse_json))
+        .filter(|line| line.get("lost_payment_count") != Some(&Value::Null))
+        .map(|line| {
+            line["transfers"][0]["amount"]
+                .as_str()
+                .unwrap()
+                .parse()
+                .unwrap()
+        })
+        .collect()
 }
 
 #[test]
@@ -58,12 +61,12 @@ fn operators_with_one_key_each_recover_from_a_restored_quorum() {
             .get_node_directory(validators[index])
             .join("key");
         format!(
-            "recover approve --no-archive --plan {plan} --key {}",
+            "recover approve --no-archive --no-indexer --plan {plan} --key {}",
             key.display()
         )
     };
 
-    chain.run_command("recover propose --no-archive --plan outdated");
+    chain.run_command("recover propose --no-archive --no-indexer --plan outdated");
     chain.assert_refusal(
         &(approve("outdated", 0) + " --disk remote/data"),
         "final master blocks with 1 payments",
@@ -318,7 +321,7 @@ fn intact_collators_keep_every_payment_after_the_validators_are_restored() {
         "which no source shows on an abandoned branch",
     );
 
-    chain.run_command("recover resume --no-archive");
+    chain.run_command("recover resume --no-archive --no-indexer");
     chain.start_all();
     assert_eq!(
         parse_json(&chain.fetch_receipt(&id))["claim"]["status"],

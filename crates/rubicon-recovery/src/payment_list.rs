@@ -1,0 +1,180 @@
+//! A plan's `dropped_payments.jsonl`: writing it, and checking it against an approver's sources.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    io::{BufRead, BufReader, Write},
+    path::Path,
+};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_api::AtomicFile;
+use rubicon_replica::BatchCodec;
+use rubicon_types::{Hash, ShardId};
+use serde_json::{Value, json};
+
+use crate::{
+    Recoverable, Sources,
+    loss::{DroppedBlock, DroppedHistory, MISSING_SOURCE_HINT},
+    plan::STORE_DIRECTORY,
+    recoverable::create_line,
+    sources::DataDirectory,
+};
+
+const PAYMENTS_FILE: &str = "dropped_payments.jsonl";
+
+/// The codec of each shard that has dropped payments.
+type Codecs = BTreeMap<ShardId, BatchCodec>;
+
+impl DroppedHistory {
+    /// Writes the list of dropped payments to `plan_directory`.
+    pub async fn write_payments<A: Recoverable>(
+        &self,
+        sources: &Sources<A>,
+        plan_directory: &Path,
+    ) -> Result<()> {
+        let path = plan_directory.join(PAYMENTS_FILE);
+        let mut writer = AtomicFile::create(&path)
+            .with_context(|| format!("cannot create {}", path.display()))?;
+        let codecs = self.create_codecs(sources, plan_directory).await?;
+        for block in &self.blocks {
+            for line in list_lines(sources, &codecs, block).await? {
+                writeln!(writer, "{line}")?;
+            }
+        }
+        Ok(writer.commit()?)
+    }
+
+    /// Fails unless the list in `plan_directory` has every dropped payment that `sources` show.
+    /// Returns the number of its lines that they do not confirm.
+    pub async fn check_payments<A: Recoverable>(
+        &self,
+        sources: &Sources<A>,
+        plan_directory: &Path,
+    ) -> Result<usize> {
+        let path = plan_directory.join(PAYMENTS_FILE);
+        let mut list =
+            PaymentList::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let codecs = self.create_codecs(sources, plan_directory).await?;
+        for block in &self.blocks {
+            for line in list_lines(sources, &codecs, block).await? {
+                ensure!(
+                    list.confirm_line(&line),
+                    "{} omits the dropped {line}; {MISSING_SOURCE_HINT}",
+                    path.display()
+                );
+            }
+        }
+        Ok(list.unconfirmed_lines.len())
+    }
+
+    /// The codecs know the accounts in the plan's snapshots, which the proposer and every approver
+    /// share, and those that the dropped descendants of these states opened.
+    async fn create_codecs<A: Recoverable>(
+        &self,
+        sources: &Sources<A>,
+        plan_directory: &Path,
+    ) -> Result<Codecs> {
+        let plan =
+            DataDirectory::<A>::open(&plan_directory.join(STORE_DIRECTORY), &sources.genesis)?;
+        let headers = self.blocks.iter().flat_map(DroppedBlock::iter_headers);
+        let codecs =
+            Codecs::from_iter(headers.map(|header| (header.shard, sources.create_codec())));
+        for (&shard, codec) in &codecs {
+            let height = plan.store.list_snapshots(shard.0).pop().unwrap_or(0);
+            let state = plan.shards[shard.index()].read_snapshot(height).await;
+            let mut state =
+                state.with_context(|| format!("the plan has no snapshot of shard {shard}"))?;
+            codec.add_accounts(&state);
+            let engine = sources.create_engine(shard);
+            let headers = self
+                .blocks
+                .iter()
+                .flat_map(|block| block.headers.iter().flatten());
+            for header in headers.filter(|header| header.shard == shard) {
+                if header.parent_hash == state.final_header().hash()
+                    && let Some(block) = sources.read_shard_block(codec, header).await?
+                {
+                    engine.apply_block(&mut state, &block)?;
+                    state.finalize_oldest();
+                    codec.add_accounts(&state);
+                }
+            }
+        }
+        Ok(codecs)
+    }
+}
+
+/// A plan's list of dropped payments, as an approver holds it.
+#[derive(Default)]
+struct PaymentList {
+    /// The hash of each line.
+    lines: BTreeSet<Hash>,
+    /// Those that the approver's sources have not confirmed.
+    unconfirmed_lines: BTreeSet<Hash>,
+    /// The number of payments that the lines account for, by their `block`.
+    payment_counts: BTreeMap<String, u64>,
+}
+
+impl PaymentList {
+    fn read(path: &Path) -> Result<Self> {
+        let mut list = Self::default();
+        for line in BufReader::new(fs::File::open(path)?).lines() {
+            let line: Value = serde_json::from_str(&line?)?;
+            let count = (list.payment_counts.entry(line["block"].to_string())).or_default();
+            *count = count.saturating_add(line["lost_payment_count"].as_u64().unwrap_or(1));
+            list.lines.insert(hash_line(&line));
+        }
+        list.unconfirmed_lines = list.lines.clone();
+        Ok(list)
+    }
+
+    /// Returns whether the list has `line`, or more detail in place of it.
+    fn confirm_line(&mut self, line: &Value) -> bool {
+        let hash = hash_line(line);
+        self.unconfirmed_lines.remove(&hash);
+        match line.get("lost_payment_count").map(Value::as_u64) {
+            None => self.lines.contains(&hash),
+            // The proposer may hold that master block, and list no payment because it has none.
+            Some(None) => true,
+            Some(count) => self.payment_counts.get(&line["block"].to_string()).copied() >= count,
+        }
+    }
+}
+
+fn hash_line(line: &Value) -> Hash {
+    Hash::of(line.to_string().as_bytes())
+}
+
+/// One line for each payment of `dropped`, and one for each block whose payments are lost.
+async fn list_lines<A: Recoverable>(
+    sources: &Sources<A>,
+    codecs: &Codecs,
+    dropped: &DroppedBlock,
+) -> Result<Vec<Value>> {
+    let mut lines = Vec::new();
+    if dropped.headers.is_none() {
+        lines.push(json!({"block": {"master_height": dropped.height}, "lost_payment_count": null}));
+    }
+    for header in dropped.iter_headers() {
+        let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
+        if let Some(block) = sources
+            .read_dropped_block(&codecs[&header.shard], header)
+            .await?
+        {
+            for (payment, &outcome) in block.externals.iter().zip(&block.outcomes) {
+                lines.push(create_line::<A>(&location, payment, outcome)?);
+            }
+        } else if let Some((_, source_index)) =
+            dropped.indexed_headers.get(&(header.shard, header.height))
+        {
+            let index = &sources.indexes[*source_index];
+            for (payment, outcome) in index.read_externals::<A>(&sources.chain_id, header).await? {
+                lines.push(create_line::<A>(&location, &payment, outcome)?);
+            }
+        } else {
+            lines.push(json!({"block": location, "lost_payment_count": header.external_count}));
+        }
+    }
+    Ok(lines)
+}

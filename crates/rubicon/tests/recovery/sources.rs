@@ -1,0 +1,162 @@
+//! A recovery uses whatever each source holds, despite damage and gaps in the others.
+
+use std::{fs, path::Path};
+
+use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_types::ShardId;
+
+use crate::{
+    chain::{Chain, wait_until},
+    common::parse_json,
+    find_source, list_dropped_amounts,
+    loss::archive_payment,
+};
+
+fn flip_bit(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+}
+
+#[test]
+fn payment_that_only_a_running_indexer_holds_needs_consent_and_is_listed() {
+    let chain = Chain::start(ChainSpec::for_test_chain(8, 2, 1));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    archive_payment(&chain, 1);
+    chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
+    chain.settle_payment(payer, payee, 777);
+    chain.assert_credits(payee, &[1, 777]);
+    chain.wipe_disks(&chain.list_all_replicas());
+
+    chain.assert_refusal("recover resume", "with 1 payments");
+    chain.run_command("recover propose --no-indexer --plan incomplete");
+    chain.assert_refusal(
+        "recover approve --plan incomplete --drop-final-blocks",
+        "omits the dropped",
+    );
+    chain.run_command("recover resume --drop-final-blocks");
+    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), [777]);
+}
+
+#[test]
+fn damaged_archive_object_costs_only_what_no_other_source_holds() {
+    let chain = Chain::start(ChainSpec::for_test_chain(9, 2, 1));
+    let [early_paths, middle_paths, _] = [1, 20, 300].map(|amount| archive_payment(&chain, amount));
+    chain.supervisor().stop_all().unwrap();
+    let paths = middle_paths
+        .iter()
+        .filter(|path| !early_paths.contains(path));
+    let (damaged_path, replicas) = (paths.min().unwrap(), chain.list_all_replicas());
+    let first_height: u64 = damaged_path.file_name().unwrap().to_str().unwrap()[..12]
+        .parse()
+        .unwrap();
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Indexer));
+    chain.back_up_disks(&replicas);
+    chain.wipe_disks(&replicas);
+    flip_bit(damaged_path);
+    let inspect =
+        || parse_json(&chain.run_command("recover inspect --json --skip-damaged-objects"));
+    assert_eq!(
+        inspect()["branches"][0]["restorable"]["height"],
+        first_height - 1
+    );
+
+    chain.restore_disks(&replicas);
+    chain.run_command("recover resume --skip-damaged-objects");
+    flip_bit(damaged_path);
+    chain.start_all();
+    archive_payment(&chain, 4_000);
+    chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300, 4_000]);
+
+    chain.supervisor().stop_all().unwrap();
+    let chain_id = chain.deployment().genesis.compute_chain_id();
+    flip_bit(&chain.get_path(format!("archive/{chain_id}/epoch-2/start")));
+    chain.assert_refusal("recover resume", "pass --skip-damaged-objects");
+    let output = chain.run_command("recover resume --skip-damaged-objects");
+    assert!(output.contains("ready for epoch 3"), "{output}");
+}
+
+#[test]
+fn approver_compares_blocks_that_are_older_than_those_of_the_plan() {
+    let chain = Chain::start(ChainSpec::for_test_chain(10, 2, 1));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let (replicas, indexers) = (
+        chain.list_all_replicas(),
+        chain.list_nodes(RoleKind::Indexer),
+    );
+    let validator = chain.list_nodes(RoleKind::Verifier)[0];
+    chain.settle_payment(payer, payee, 1);
+    (chain
+        .supervisor()
+        .copy_data(validator, &chain.get_path("common")))
+    .unwrap();
+    chain.back_up_disks(&replicas);
+    chain.settle_payment(payer, payee, 500);
+    chain.supervisor().stop_all().unwrap();
+    (chain
+        .supervisor()
+        .copy_data(validator, &chain.get_path("abandoned")))
+    .unwrap();
+    let get_height = || {
+        let report = chain.inspect_sources();
+        find_source(&report, "verifier-0-0/data")["tip"]["height"]
+            .as_u64()
+            .unwrap()
+    };
+    let abandoned_height = get_height();
+
+    chain.restore_disks(&replicas);
+    chain.wipe_disks(&indexers);
+    fs::remove_dir_all(chain.get_path("archive")).unwrap();
+    rubicon_deploy::confirm_start(chain.deployment(), &replicas).unwrap();
+    chain.start_all();
+    // The archive reduces these idle blocks, so the plan's consecutive blocks begin above them.
+    wait_until("the kept branch is longer", || {
+        get_height() > abandoned_height + 10
+    });
+    archive_payment(&chain, 20);
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(&[replicas, indexers].concat());
+
+    let report = chain.inspect_sources();
+    let branch = report["branches"][0]["tip"]["hash"].as_str().unwrap();
+    chain.run_command("recover propose --plan incomplete");
+    let approve = "recover approve --no-archive --plan incomplete --disk";
+    chain.assert_refusal(&format!("{approve} abandoned"), "with 1 payments");
+    chain.assert_refusal(
+        &format!("{approve} abandoned --drop-final-blocks"),
+        "omits the abandoned master block",
+    );
+    chain.run_command(&format!("{approve} common"));
+    // Without the summaries, as in a plan of release 0.5.0, neither directory counts as kept.
+    fs::remove_file(chain.get_path("incomplete/final_state/ancestors")).unwrap();
+    chain.assert_refusal(&format!("{approve} abandoned"), "--drop-final-blocks");
+    chain.assert_refusal(&format!("{approve} common"), "cannot be compared");
+
+    fs::remove_dir_all(chain.get_path("approvals")).unwrap();
+    let options = "--plan complete --disk abandoned --drop-final-blocks";
+    chain.run_command(&format!("recover propose --branch {branch} {options}"));
+    chain.run_command(&format!("recover approve --no-archive {options}"));
+    assert_eq!(list_dropped_amounts(&chain, "complete"), [500]);
+}
+
+#[test]
+fn dropped_payments_are_listed_without_an_opening_state() {
+    let chain = Chain::start(ChainSpec {
+        committee_size: Some(1),
+        ..ChainSpec::for_test_chain(3, 4, 4)
+    });
+    let [payee, payer] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    archive_payment(&chain, 1);
+    chain.kill_nodes(&chain.list_nodes(RoleKind::Archiver));
+    // The first credit is lost with shard 0, so the second debit is dropped.
+    for amount in [20, 300] {
+        chain.settle_payment(payer, payee, amount);
+    }
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(&chain.list_replicas(ShardId(0)));
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Indexer));
+    fs::remove_dir_all(chain.get_path("genesis_state")).unwrap();
+    chain.run_command("recover resume --drop-final-blocks");
+    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), [300]);
+}
