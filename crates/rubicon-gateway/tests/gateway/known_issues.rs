@@ -7,8 +7,11 @@ use tokio::{
 };
 
 use crate::{
-    mock::{evidence::prove_block, start_collators, wait_for},
-    start_gateway,
+    mock::{
+        create_state, create_summary, evidence::prove_block, finalize_state, get_master_time_ms,
+        get_validator_key, start_collators, wait_for,
+    },
+    send_raw_request, start_gateway,
 };
 
 /// known-11: HTTP/1.0 ends an aborted body like a complete one.
@@ -53,5 +56,45 @@ async fn aborted_json_export_is_distinguishable_over_http_1_0() {
     assert!(
         !matches!(remainder, Ok(0)),
         "an export of 3 blocks ended without an error after 1"
+    );
+}
+
+/// known-9: a gateway holds the evidence of a fork only in memory.
+#[tokio::test]
+#[should_panic(expected = "a restarted gateway serves a forked chain")]
+async fn gateway_stays_halted_after_a_restart() {
+    let (chain_info, collators) = start_collators();
+    let fetch_response = async |address, path| {
+        send_raw_request(address, &format!("GET {path} HTTP/1.0\r\n\r\n")).await
+    };
+    let is_serving = async |address| {
+        fetch_response(address, "/v1/status")
+            .await
+            .starts_with("HTTP/1.0 200")
+    };
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    assert!(is_serving(address).await);
+    // It is higher than block 1, but earlier.
+    let mut state = create_state(5, 0, 0);
+    state.time_ms = get_master_time_ms(0);
+    let block = finalize_state(&state, &get_validator_key());
+    for collator in collators {
+        collator
+            .summary
+            .send_replace(create_summary(state.clone(), &block));
+    }
+    wait_for(async {
+        while !fetch_response(address, "/ready")
+            .await
+            .contains("the chain has forked")
+        {}
+    })
+    .await;
+    assert!(!is_serving(address).await);
+
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    assert!(
+        !is_serving(address).await,
+        "a restarted gateway serves a forked chain"
     );
 }

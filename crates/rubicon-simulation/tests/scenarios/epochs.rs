@@ -418,7 +418,7 @@ fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
 
 /// Stops the first collator of `SOURCE`, replaces every member but the second, and stops that too.
 /// Returns the first.
-async fn isolate_collator(cluster: &Cluster) -> NodeId {
+pub(crate) async fn isolate_collator(cluster: &Cluster) -> NodeId {
     let collators = cluster.chain.list_collators(SOURCE);
     let other_index = (0..3).find(|index| !collators.contains(&NodeId(*index)));
     cluster.kill_node(collators[0]);

@@ -9,7 +9,8 @@ use rubicon_simulation::{
     ArchiveDirectory, ChainParameters, Fault, MemberChange, Traffic, run_scenario,
 };
 use rubicon_types::{
-    ApprovedEpochStart, EpochStart, Hash, Role, StartReason, TICK_MS, decode, encode,
+    ApprovedEpochStart, EpochStart, Hash, NodeId, Role, ShardId, StartReason, TICK_MS, decode,
+    encode,
 };
 
 use super::poll_until;
@@ -17,8 +18,9 @@ use crate::{
     SOURCE,
     admission::get_admission,
     create_pruning_parameters, create_tiny_parameters,
-    epochs::change_epoch,
+    epochs::{change_epoch, isolate_collator},
     get_header,
+    mock_collator::MockCollator,
     sync::{wait_for_pruning, wait_until_ready},
     wait_for_answer, warm_up,
 };
@@ -164,5 +166,80 @@ fn leader_that_delays_every_block_is_replaced() {
             "a slow leader delays finality by over a tick for 8 s"
         );
         leader.network.set_send_delay(Duration::ZERO);
+    });
+}
+
+/// known-21: a process queries one unlisted dialer at a time, and anyone can be that dialer.
+#[test]
+#[should_panic(expected = "strangers keep a returning collator from learning the members")]
+fn strangers_do_not_displace_an_unlisted_member() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let collator = isolate_collator(cluster).await;
+        let (runtime, scope) = cluster.runtime.create_scope();
+        for index in 100..2_100 {
+            let (network, clock) = (
+                cluster
+                    .fabric
+                    .start_node(&runtime, NodeId(NodeId::FIRST_JOINED.0 + index)),
+                runtime.clone(),
+            );
+            runtime.spawn("stranger", async move {
+                clock
+                    .sleep(Duration::from_micros(u64::from(index) * 500))
+                    .await;
+                loop {
+                    network.send(collator, Channel::Epoch, Default::default());
+                    clock.sleep(Duration::from_millis(100)).await;
+                }
+            });
+        }
+        cluster.sleep_ms(1_100).await;
+        cluster.start_node(collator);
+        let has_learned = || {
+            cluster
+                .get_node(collator)
+                .is_some_and(|node| node.master.epoch().number() > 1)
+        };
+        assert!(
+            poll_until(cluster, 5_000, has_learned).await,
+            "strangers keep a returning collator from learning the members for 5 s"
+        );
+        scope.cancel_tasks();
+    });
+}
+
+/// known-22: verifiers accept the minimum inbound budget, even in a block with one payment.
+#[test]
+#[should_panic(expected = "verifiers vote for a block that starves its waiting credits")]
+fn verifiers_refuse_a_block_that_starves_its_credits() {
+    let parameters = ChainParameters {
+        shard_count: 4,
+        ..create_tiny_parameters()
+    };
+    let min_work = parameters.limits.get_min_inbound_work();
+    run_scenario(1, parameters, async |cluster| {
+        let mock = MockCollator::start(cluster).await;
+        let recipients =
+            Vec::from_iter((1..16).map(|index| cluster.chain.get_address(SOURCE, index)));
+        let payment = cluster.submit_payment(ShardId(2), &recipients, 1);
+        wait_for_answer(cluster, payment, PaymentStatus::Debited, 5_000).await;
+        cluster.sleep_ms(4_000).await;
+        let mut proposal = mock.create_proposal().await;
+        let queue = proposal.queue.as_mut().unwrap();
+        (queue.master_ref, queue.work_budget) = (cluster.get_master_state().height, min_work);
+        let votes = mock
+            .propose(
+                &proposal,
+                &[mock.create_payment(None)],
+                &cluster.chain.list_verifiers(SOURCE),
+            )
+            .await;
+        assert!(
+            votes.is_empty(),
+            "{} verifiers vote for a block that starves its waiting credits",
+            votes.len()
+        );
+        mock.stop();
     });
 }
