@@ -15,6 +15,8 @@ use crate::{
 use rubicon_api::{credential::CredentialInterceptor, response_budget::MeteredChannel};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Neither [`CONNECT_TIMEOUT`] nor the HTTP/2 keepalive covers the TLS handshake.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(2);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(8);
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 8 << 20;
@@ -65,7 +67,11 @@ impl Server {
         let endpoint = match uri.scheme_str() {
             Some("http") => endpoint,
             Some("https") => endpoint
-                .tls_config(ClientTlsConfig::new().with_native_roots())
+                .tls_config(
+                    ClientTlsConfig::new()
+                        .with_native_roots()
+                        .timeout(HANDSHAKE_TIMEOUT),
+                )
                 .map_err(|error| describe(&error))?,
             _ => return Err(describe(&"expected the scheme http:// or https://")),
         };
@@ -135,6 +141,21 @@ impl Backoff {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn shared_connection_is_reopened_after_an_unanswered_tls_handshake() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = Server::new(&format!("https://{}", listener.local_addr().unwrap())).unwrap();
+        tokio::spawn(async move {
+            for _ in 0..2 {
+                let request = crate::proto::GetChainInfoRequest {};
+                let _ = server.get_call_stub().get_chain_info(request).await;
+            }
+        });
+        let _silent_connection = listener.accept().await.unwrap();
+        let second_connection = tokio::time::timeout(Duration::from_secs(30), listener.accept());
+        second_connection.await.unwrap().unwrap();
+    }
 
     #[test]
     fn invalid_urls_are_refused_before_connecting() {
