@@ -132,7 +132,7 @@ impl BlockFollower {
     }
 
     /// Tries the standbys, then the owner, then the indexers. The error lists every server's, and
-    /// is retryable if any collator's is.
+    /// is retryable if any of them is.
     async fn read_from_any_server(&mut self) -> Result<(), ClientError> {
         let mut servers = self.client.list_shard_servers(self.shard);
         servers.reverse();
@@ -173,9 +173,7 @@ impl BlockFollower {
             self.shard,
             Vec::from_iter(reasons).join("; ")
         );
-        let error = errors[..=owner_index]
-            .iter()
-            .min_by_key(|error| !error.is_retryable());
+        let error = errors.iter().min_by_key(|error| !error.is_retryable());
         Err(ClientError::new(
             error.expect("a shard has a server").code,
             message,

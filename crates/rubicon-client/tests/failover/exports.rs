@@ -93,3 +93,30 @@ async fn follower_fails_if_the_standby_stays_unavailable_and_the_owner_has_prune
         assert!(error.message.contains(part), "{error}");
     }
 }
+
+#[tokio::test]
+async fn export_of_a_pruned_block_waits_for_an_unavailable_indexer() {
+    let (mut chain_info, [owner, standby]) = start_collators();
+    let (other_info, [indexer, _]) = start_collators();
+    chain_info.indexer_urls = other_info.collator_urls[..1].to_vec();
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let mut blocks = client.export_blocks(ExportBlocksRequest {
+        // Not known to be final, so that a busy machine causes no stall.
+        from_height: 5,
+        ..create_follow_request()
+    });
+    for response in [Err(Status::unavailable("restarting")), Ok(prove_block(5))] {
+        for collator in [&standby, &owner] {
+            let (_, responder) = collator.exports.accept_call().await;
+            responder.send(Err(Status::out_of_range("pruned"))).unwrap();
+        }
+        indexer
+            .exports
+            .accept_call()
+            .await
+            .1
+            .send(response)
+            .unwrap();
+    }
+    assert_eq!(wait_for(blocks.recv()).await.unwrap().unwrap().height, 5);
+}
