@@ -5,16 +5,19 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use rubicon_api::response_budget::get_current_budget;
 use rubicon_ledger::verify_trace;
+use rubicon_master::MasterState;
 use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tonic::Code;
 
 use crate::{
     Client, ClientError, READ_TIMEOUT, Subscription,
     evidence::HeaderEvidence,
+    get_unix_time_ms,
     proto::{ExportBlocksRequest, ExportedBlock},
     routing::wait_for_value,
     server::{Backoff, STREAM_WINDOW_BYTES, Server},
+    statement_text::format_time,
     subscription::Output,
 };
 
@@ -28,6 +31,8 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 /// After this many blocks from a shard's owner, the follower tries a standby again.
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
+/// An older master state does not show where a shard ends.
+const MAX_STATE_AGE: Duration = Duration::from_secs(5);
 
 impl Client {
     /// Streams a shard's final blocks in height order, from a standby where possible. Each header
@@ -56,6 +61,42 @@ impl Client {
         request: ExportBlocksRequest,
     ) -> Subscription<ExportedBlock> {
         self.start_export(request, STREAM_WINDOW_BYTES, false)
+    }
+
+    /// The last height of an export without `follow`: `to_height`, or the shard's newest if that is lower.
+    ///
+    /// Unless `to_height` is known to be final, it needs a master state that is at most 5 s old, and
+    /// fails with `UNAVAILABLE` if none arrives within [`READ_TIMEOUT`].
+    pub async fn resolve_export_end(
+        &self,
+        shard: ShardId,
+        to_height: Option<u64>,
+    ) -> Result<u64, ClientError> {
+        let to_height = to_height.unwrap_or(u64::MAX);
+        let get_height = |state: &MasterState| state.shards[shard.index()].header.height;
+        let is_sufficient = |state: &MasterState| {
+            let age = Duration::from_millis(get_unix_time_ms().abs_diff(state.time_ms));
+            // A chain that is seen to advance is current even if the wall clock is wrong.
+            let sample = self.routing().get_time_sample();
+            get_height(state) >= to_height
+                || age <= MAX_STATE_AGE
+                || sample.is_some_and(|sample| sample.get_age() <= MAX_STATE_AGE)
+        };
+        let mut states = self.watch_states();
+        let known_state = self.get_state().await?;
+        match timeout(READ_TIMEOUT, states.wait_for_state(is_sufficient)).await {
+            Ok(state) => Ok(get_height(&state).min(to_height)),
+            Err(_) => {
+                let height = get_height(&known_state);
+                let message = format!(
+                    "shard {shard} may have blocks above height {height}: the newest known master \
+                     block has the time {}. The chain has stopped, or the servers are cut off from it. \
+                     To export the known blocks, pass --to {height}, or set that height in the API",
+                    format_time(known_state.time_ms)
+                );
+                Err(ClientError::new(Code::Unavailable, message))
+            }
+        }
     }
 
     fn start_export(
@@ -102,8 +143,10 @@ impl BlockFollower {
         self.request.from_height = self.request.from_height.max(1);
         let mut failure_timeout = FOLLOW_TIMEOUT;
         if !self.request.follow {
-            let height = self.client.get_summary().await?.shards[self.shard.index()].height;
-            self.request.to_height = Some(height.min(self.request.to_height.unwrap_or(height)));
+            let end = self
+                .client
+                .resolve_export_end(self.shard, self.request.to_height);
+            self.request.to_height = Some(end.await?);
             // The server that is asked may not have that height yet.
             (self.request.follow, failure_timeout) = (true, READ_TIMEOUT);
         }

@@ -328,8 +328,11 @@ impl Rubicon for Indexer {
         } else {
             tip.get_shard(shard)?.height
         };
-        let heights =
-            request.from_height.max(1)..=end_height.min(request.to_height.unwrap_or(u64::MAX));
+        let to_height = request.to_height.unwrap_or(u64::MAX);
+        if end_height < to_height {
+            tip.check_lag(self.get_time_ms())?;
+        }
+        let heights = request.from_height.max(1)..=end_height.min(to_height);
         let export = Export::new(self.0.history.clone(), shard, heights, request.headers_only);
         let permit = self.0.limits.exports.acquire_subscription()?;
         let state = (self.clone(), export);

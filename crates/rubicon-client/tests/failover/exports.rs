@@ -22,6 +22,7 @@ async fn false_block_of_a_standby_is_replaced_by_the_owners() {
         let client = Client::from_chain_info(chain_info.clone()).unwrap();
         let mut blocks = client.export_blocks(ExportBlocksRequest {
             include_proof: true,
+            to_height: Some(1),
             ..ExportBlocksRequest::default()
         });
         answer_call(&standby.exports, false_block).await;
@@ -119,4 +120,28 @@ async fn export_of_a_pruned_block_waits_for_an_unavailable_indexer() {
             .unwrap();
     }
     assert_eq!(wait_for(blocks.recv()).await.unwrap().unwrap().height, 5);
+}
+
+#[tokio::test]
+async fn old_master_state_does_not_shorten_an_export() {
+    let (chain_info, collators) = start_collators();
+    let mut state = mock::create_state(1, 0, 0);
+    state.time_ms -= 60_000;
+    let block = mock::finalize_state(&state, &mock::get_validator_key());
+    for collator in &collators {
+        collator
+            .summary
+            .send_replace(mock::create_summary(state.clone(), &block));
+    }
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let end = client.resolve_export_end(Default::default(), Some(1));
+    assert_eq!(end.await.unwrap(), 1);
+    let mut blocks = client.export_blocks(ExportBlocksRequest {
+        from_height: 2,
+        to_height: Some(5),
+        ..ExportBlocksRequest::default()
+    });
+    tokio::time::pause();
+    let error = blocks.recv().await.unwrap_err();
+    assert!(error.message.contains("pass --to 1"), "{error}");
 }

@@ -153,9 +153,8 @@ pub(super) async fn export_blocks(
     let client = gateway.0.client.clone();
     let mut to_height = query.to;
     if !query.follow {
-        let index = client.parse_shard(shard)?.index();
-        let height = client.get_summary().await?.shards[index].height;
-        to_height = Some(height.min(to_height.unwrap_or(height)));
+        let end = client.resolve_export_end(client.parse_shard(shard)?, to_height);
+        to_height = Some(end.await?);
     }
     let request = ExportBlocksRequest {
         shard,
