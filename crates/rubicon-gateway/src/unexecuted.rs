@@ -14,12 +14,19 @@ use rubicon_types::Hash;
 const MAX_GENERATION_BYTES: usize = 8 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
+struct Entry {
+    /// The first copy. Copies differ only in their signatures, on which no status depends.
+    bytes: Bytes,
+    /// The submissions that were not refused for their signature.
+    copy_count: u64,
+}
+
 /// Two generations of encoded payments by id. A full `current` one replaces `previous`.
 #[derive(Default)]
 pub(crate) struct UnexecutedPayments {
-    current: HashMap<Hash, Bytes>,
+    current: HashMap<Hash, Entry>,
     current_byte_count: usize,
-    previous: HashMap<Hash, Bytes>,
+    previous: HashMap<Hash, Entry>,
 }
 
 impl UnexecutedPayments {
@@ -27,33 +34,46 @@ impl UnexecutedPayments {
         self.insert_entry(*payment.id(), payment.as_bytes());
     }
 
-    /// Forgets the payment `id` if a block has it, or if its sender did not sign it.
+    /// Forgets the payment `id` if a block has it, or if its sender signed no copy of it.
     pub fn record_result(&mut self, id: &Hash, result: &PaymentResult) {
-        if result.status().is_executed() || result.reason() == Reason::BadSignature {
+        let Some(entry) = self.current.get_mut(id).or(self.previous.get_mut(id)) else {
+            return;
+        };
+        entry.copy_count -= u64::from(result.reason() == Reason::BadSignature);
+        if result.status().is_executed() || entry.copy_count == 0 {
             self.remove_entry(id);
         }
     }
 
     pub fn get_payment(&self, id: &Hash) -> Option<Bytes> {
-        self.current.get(id).or(self.previous.get(id)).cloned()
+        Some(self.get_entry(id)?.bytes.clone())
+    }
+
+    fn get_entry(&self, id: &Hash) -> Option<&Entry> {
+        self.current.get(id).or(self.previous.get(id))
     }
 
     fn insert_entry(&mut self, id: Hash, bytes: &[u8]) {
-        self.remove_entry(&id);
+        let mut entry = self.remove_entry(&id).unwrap_or_else(|| Entry {
+            // A slice of the request would keep the connection's whole buffer allocated.
+            bytes: Bytes::copy_from_slice(bytes),
+            copy_count: 0,
+        });
+        entry.copy_count += 1;
         if self.current_byte_count >= MAX_GENERATION_BYTES {
             self.previous = std::mem::take(&mut self.current);
             self.current_byte_count = 0;
         }
-        // A slice of the request would keep the connection's whole buffer allocated.
-        self.current.insert(id, Bytes::copy_from_slice(bytes));
-        self.current_byte_count += bytes.len() + ENTRY_OVERHEAD_BYTES;
+        self.current_byte_count += entry.bytes.len() + ENTRY_OVERHEAD_BYTES;
+        self.current.insert(id, entry);
     }
 
-    fn remove_entry(&mut self, id: &Hash) {
-        self.previous.remove(id);
-        if let Some(bytes) = self.current.remove(id) {
-            self.current_byte_count -= bytes.len() + ENTRY_OVERHEAD_BYTES;
-        }
+    fn remove_entry(&mut self, id: &Hash) -> Option<Entry> {
+        let Some(entry) = self.current.remove(id) else {
+            return self.previous.remove(id);
+        };
+        self.current_byte_count -= entry.bytes.len() + ENTRY_OVERHEAD_BYTES;
+        Some(entry)
     }
 }
 
@@ -77,6 +97,21 @@ mod tests {
             payments.insert_entry(Hash([byte; 32]), QUARTER_GENERATION);
         }
         assert_eq!(list_known_ids(&payments), [4, 5, 6, 7, 8, 9]);
+    }
+
+    #[test]
+    fn forged_copy_does_not_remove_the_payment() {
+        for copies in [[b"signed", b"forged"], [b"forged", b"signed"]] {
+            let mut payments = UnexecutedPayments::default();
+            for bytes in copies {
+                payments.insert_entry(Hash::ZERO, bytes);
+            }
+            payments.record_result(
+                &Hash::ZERO,
+                &PaymentResult::from_refusal(Reason::BadSignature),
+            );
+            assert_eq!(list_known_ids(&payments), [0]);
+        }
     }
 
     #[test]
