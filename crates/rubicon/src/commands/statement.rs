@@ -189,7 +189,8 @@ async fn write_csv(client: &Client, request: GetStatementRequest) -> anyhow::Res
     Ok(())
 }
 
-/// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds.
+/// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds. It rounds
+/// up, which selects the same blocks as the exact time for both ends of a period.
 fn parse_time(text: &str) -> anyhow::Result<u64> {
     let time = match Date::strptime("%Y-%m-%d", text) {
         Ok(date) => date.to_zoned(TimeZone::UTC)?.timestamp(),
@@ -197,7 +198,8 @@ fn parse_time(text: &str) -> anyhow::Result<u64> {
             "expected a date such as 2027-01-31, or a time such as 2027-01-31T09:00:00+01:00",
         )?,
     };
-    u64::try_from(time.as_millisecond()).context("expected a time from 1970 on")
+    let time_ns = u128::try_from(time.as_nanosecond()).context("expected a time from 1970 on")?;
+    Ok(time_ns.div_ceil(1_000_000).try_into()?)
 }
 
 #[cfg(test)]
@@ -246,6 +248,12 @@ mod tests {
         assert!(text.ends_with("Complete up to height 9, at 1970-01-01T00:00:06.000Z."));
         let text = format_page(&page, Some(6002), None);
         assert!(text.contains("not listed yet.\nIncomplete."), "{text}");
+    }
+
+    #[test]
+    fn fraction_of_a_millisecond_is_rounded_up() {
+        assert_eq!(parse_time("1970-01-01T00:00:01.0005Z").unwrap(), 1001);
+        assert_eq!(parse_time("1970-01-01T00:00:01.001Z").unwrap(), 1001);
     }
 
     #[test]
