@@ -72,7 +72,8 @@ impl Rubicon for Gateway {
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         let request = request.into_inner();
         let address = Address(parse_field("address", &request.address)?);
-        let mut account = self.0.client.get_account(&address).await?;
+        let client = self.0.client.allow_stale(request.allow_stale);
+        let mut account = client.get_account(&address).await?;
         if !request.include_proof {
             (account.proof, account.header) = Default::default();
         }

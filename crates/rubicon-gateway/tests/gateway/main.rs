@@ -337,3 +337,25 @@ async fn cors_headers_name_only_allowed_origins() {
         }
     }
 }
+
+#[tokio::test]
+async fn grpc_read_returns_a_stale_account_if_the_request_allows_it() {
+    let (chain_info, [owner, standby]) = start_collators();
+    let height = mock::evidence::LATER_MASTER_HEIGHT;
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let mut stub = RubiconClient::connect(format!("http://{address}"))
+        .await
+        .unwrap();
+    let account = mock::evidence::prove_account_at(&Default::default(), 5, height, 60_000);
+    let request = rubicon_client::proto::GetAccountRequest {
+        address: vec![0; 32].into(),
+        allow_stale: true,
+        ..Default::default()
+    };
+    let (response, (), ()) = tokio::join!(
+        stub.get_account(request),
+        mock::answer_call(&owner.accounts, account.clone()),
+        mock::answer_call(&standby.accounts, account),
+    );
+    assert_eq!(response.unwrap().into_inner().balance, 5);
+}
