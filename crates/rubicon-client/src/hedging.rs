@@ -13,6 +13,8 @@ use crate::{
 
 /// How long a call waits for one server before it also asks the next.
 const HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// How long a definite error or an incomplete response waits for the remaining servers.
+const ALTERNATIVE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long an answer without evidence waits for the remaining servers, which may have some.
 pub(crate) const EVIDENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -51,19 +53,37 @@ pub(crate) async fn call_any<T, F: Future<Output = Result<Response<T>, Status>>>
     servers: &[Arc<Server>],
     call: impl Fn(Stub) -> F,
 ) -> Result<T, ClientError> {
+    call_for_best(servers, call, |_| None::<()>).await
+}
+
+/// Like [`call_any`], but asks the remaining servers too if `measure_deficit` finds a response
+/// incomplete. It returns the first complete response, or else the one with the least deficit.
+pub(crate) async fn call_for_best<T, D: Ord, F: Future<Output = Result<Response<T>, Status>>>(
+    servers: &[Arc<Server>],
+    call: impl Fn(Stub) -> F,
+    measure_deficit: impl Fn(&T) -> Option<D>,
+) -> Result<T, ClientError> {
     repeat_attempts(servers, || async {
         let (mut calls, mut failure) = (HedgedCalls::new(servers, &call), describe_silence());
+        let mut incomplete = Vec::new();
         loop {
-            let silence_timeout = if failure.is_retryable() {
-                READ_TIMEOUT
-            } else {
-                HEDGE_DELAY
+            let silence_timeout = match (incomplete.is_empty(), failure.is_retryable()) {
+                (true, true) => READ_TIMEOUT,
+                _ => ALTERNATIVE_TIMEOUT,
             };
             match calls.receive_outcome(silence_timeout).await {
-                Some(Ok(response)) => return Ok(response.into_inner()),
+                Some(Ok(response)) => match measure_deficit(response.get_ref()) {
+                    None => return Ok(response.into_inner()),
+                    Some(_) => incomplete.push(response.into_inner()),
+                },
                 Some(Err(status)) if failure.is_retryable() => failure = status.into(),
                 Some(Err(_)) => {}
-                None => return Err(failure),
+                None => {
+                    return incomplete
+                        .into_iter()
+                        .min_by_key(&measure_deficit)
+                        .ok_or(failure);
+                }
             }
         }
     })

@@ -1,6 +1,6 @@
 //! The calls that indexers answer, each sent to the indexers that have its shard.
 
-use std::{sync::Arc, time::Duration};
+use std::{cmp::Reverse, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use rubicon_api::response_budget::{charge_current_budget, get_current_budget};
@@ -11,7 +11,7 @@ use tonic::Code;
 
 use crate::{
     Client, ClientError, Subscription,
-    hedging::call_any,
+    hedging::{call_any, call_for_best},
     parse_field,
     proto::{
         GetIndexerStatusRequest, GetStatementRequest, GetTraceRequest, IndexerStatus,
@@ -19,6 +19,7 @@ use crate::{
         payment_locator::Hint,
     },
     server::{Backoff, SUBSCRIPTION_WINDOW_BYTES, Server},
+    statement_text::describe_unindexed_period,
     subscription::Output,
 };
 
@@ -109,8 +110,8 @@ impl Client {
     async fn find_trace(&self, request: &GetTraceRequest) -> Result<PaymentTrace, ClientError> {
         let groups = self.list_indexer_groups()?;
         let mut answers = FuturesUnordered::new();
-        for (_, servers) in &groups {
-            answers.push(ask_trace(servers, request));
+        for (shards, servers) in &groups {
+            answers.push(self.ask_trace(*shards, servers, request));
         }
         let mut errors = Vec::new();
         while let Some(answer) = answers.next().await {
@@ -136,17 +137,14 @@ impl Client {
         for _ in 0..MAX_FORWARD_HOPS + 2 {
             let entry_count = trace.entries.len();
             for (shards, servers) in &groups {
-                let is_in_group = |message: &mut PendingMessage| {
-                    parse_field("account", &message.account).is_ok_and(|bytes| {
-                        shards.contains(Address(bytes).shard(self.shard_count()))
-                    })
-                };
+                let is_in_group =
+                    |message: &mut PendingMessage| self.is_addressed_to(message, *shards);
                 let request = GetTraceRequest {
                     id: request.id.clone(),
                     pending: trace.pending.extract_if(.., is_in_group).collect(),
                 };
                 if !request.pending.is_empty() {
-                    let part = ask_trace(servers, &request).await?;
+                    let part = self.ask_trace(*shards, servers, &request).await?;
                     trace.entries.extend(part.entries);
                     trace.pending.extend(part.pending);
                 }
@@ -168,15 +166,41 @@ impl Client {
         Ok(())
     }
 
+    /// Asks `servers`, which have `shards`, until one has every message to those shards.
+    async fn ask_trace(
+        &self,
+        shards: ShardSet,
+        servers: &[Arc<Server>],
+        request: &GetTraceRequest,
+    ) -> Result<PaymentTrace, ClientError> {
+        call_for_best(
+            servers,
+            |mut stub| async move { stub.get_trace(request.clone()).await },
+            |trace| {
+                let mut pending = trace.pending.iter();
+                (pending.any(|message| self.is_addressed_to(message, shards)))
+                    .then_some(Reverse(trace.entries.len()))
+            },
+        )
+        .await
+    }
+
+    fn is_addressed_to(&self, message: &PendingMessage, shards: ShardSet) -> bool {
+        parse_field("account", &message.account)
+            .is_ok_and(|bytes| shards.contains(Address(bytes).shard(self.shard_count())))
+    }
+
     /// Reads one page of an account's statement.
     pub async fn get_statement(
         &self,
         request: &GetStatementRequest,
     ) -> Result<StatementPage, ClientError> {
         let servers = self.list_account_indexers(&request.address)?;
-        call_any(&servers, |mut stub| async move {
-            stub.get_statement(request.clone()).await
-        })
+        call_for_best(
+            &servers,
+            |mut stub| async move { stub.get_statement(request.clone()).await },
+            |page| measure_page_deficit(page, request.to_time_ms),
+        )
         .await
     }
 
@@ -223,14 +247,26 @@ async fn ask_indexer_status(server: &Server, shards: ShardSet) -> IndexerStatus 
     }
 }
 
-async fn ask_trace(
-    servers: &[Arc<Server>],
-    request: &GetTraceRequest,
-) -> Result<PaymentTrace, ClientError> {
-    call_any(servers, |mut stub| async move {
-        stub.get_trace(request.clone()).await
-    })
-    .await
+/// Orders incomplete pages: first by whether they reach `to_time_ms`, or else the present, then by their gaps.
+fn measure_page_deficit(
+    page: &StatementPage,
+    to_time_ms: Option<u64>,
+) -> Option<(bool, u64, Reverse<u64>)> {
+    let is_behind = to_time_ms.map_or(page.is_lagging, |time_ms| {
+        describe_unindexed_period(page.chain_time_ms, time_ms).is_some()
+    });
+    let missing_height_count = (page.gaps.iter())
+        .map(|gap| {
+            gap.last_master_height
+                .saturating_add(1)
+                .saturating_sub(gap.first_master_height)
+        })
+        .fold(0, u64::saturating_add);
+    (is_behind || missing_height_count > 0).then_some((
+        is_behind,
+        missing_height_count,
+        Reverse(page.height),
+    ))
 }
 
 struct AccountWatch {

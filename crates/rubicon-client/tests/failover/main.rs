@@ -8,6 +8,7 @@ mod known_issues;
 mod mock;
 mod pay_timeout;
 mod retired_keys;
+mod spare_indexers;
 
 use std::{sync::Arc, time::Duration};
 
