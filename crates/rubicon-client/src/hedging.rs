@@ -91,7 +91,7 @@ pub(crate) async fn call_for_best<T, D: Ord, F: Future<Output = Result<Response<
 }
 
 /// Returns the first success of `call`, which verifies its response. An error is unproved, so it
-/// is definite only if every server's is.
+/// is definite, or `OUT_OF_RANGE`, only if every server's is.
 pub(crate) async fn call_for_evidence<T, F: Future<Output = Result<T, ClientError>>>(
     servers: &[Arc<Server>],
     call: impl Fn(Stub) -> F,
@@ -111,7 +111,9 @@ pub(crate) async fn call_for_evidence<T, F: Future<Output = Result<T, ClientErro
         }
     }
     errors.resize_with(servers.len(), describe_silence);
-    let error = errors.into_iter().min_by_key(|error| !is_repeatable(error));
+    let error = errors
+        .into_iter()
+        .min_by_key(|error| (!is_repeatable(error), error.code == Code::OutOfRange));
     Err(error.unwrap_or_else(describe_silence))
 }
 

@@ -13,7 +13,7 @@ use rubicon_types::{CreditSet, ShardId, decode, encode};
 use tokio::time::timeout;
 
 use crate::{
-    Client, ClientError,
+    Client, ClientError, Code,
     evidence::{CreditQuery, CreditTracker, SettlementEvidence},
     hedging::call_for_evidence,
     proto::{GetSettlementRequest, GetSettlementResponse, PaymentResult, PaymentStatus, Reason},
@@ -26,8 +26,8 @@ const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a status or receipt waits for the proofs of executed credits.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// A query with the logical times that bounced, and the master height of their proof.
-type QueryAnswer = (CreditQuery, Vec<u64>, u64);
+/// A query with the logical times that bounced, and the master height of their proof, unless that is pruned.
+type QueryAnswer = (CreditQuery, Option<(Vec<u64>, u64)>);
 
 /// Waits for the credits of debited payments, each with the caller's token `T`.
 pub(crate) struct Settler<T> {
@@ -113,15 +113,21 @@ impl<T> Settler<T> {
         }
     }
 
-    fn apply_answer(&mut self, (query, bounced_lts, master_height): QueryAnswer) {
-        self.tracker
-            .apply_bounces(query, &bounced_lts, master_height);
+    fn apply_answer(&mut self, (query, proved): QueryAnswer) {
+        match proved {
+            Some((bounced_lts, master_height)) => {
+                self.tracker
+                    .apply_bounces(query, &bounced_lts, master_height)
+            }
+            None => self.tracker.mark_pruned(query),
+        }
     }
 }
 
 async fn answer_query(client: Client, query: CreditQuery) -> QueryAnswer {
-    let (evidence, bounced_lts) = client.wait_for_proof(&query).await;
-    (query, bounced_lts, evidence.block.master_height())
+    let proof = client.wait_for_proof(&query).await;
+    let proved = proof.map(|(evidence, bounced_lts)| (bounced_lts, evidence.block.master_height()));
+    (query, proved)
 }
 
 impl Client {
@@ -202,18 +208,18 @@ impl Client {
         })
     }
 
-    /// Returns the proofs for `queries`, whose credits have been executed, or `None` after a timeout.
+    /// Returns the proofs for `queries`, whose credits have been executed, or `None` if one is late or pruned.
     pub(crate) async fn fetch_proofs(
         &self,
         queries: &[CreditQuery],
     ) -> Option<Vec<SettlementEvidence>> {
         let fetch_all = join_all(queries.iter().map(|query| self.wait_for_proof(query)));
         let answers = timeout(PROOF_TIMEOUT, fetch_all).await.ok()?;
-        Some(answers.into_iter().map(|(evidence, _)| evidence).collect())
+        answers.into_iter().map(|answer| Some(answer?.0)).collect()
     }
 
-    /// Retries without limit: a final header has shown that the credits were executed.
-    async fn wait_for_proof(&self, query: &CreditQuery) -> (SettlementEvidence, Vec<u64>) {
+    /// Retries until it has a proof or every server has pruned it: a final header has shown that the credits were executed.
+    async fn wait_for_proof(&self, query: &CreditQuery) -> Option<(SettlementEvidence, Vec<u64>)> {
         let mut backoff = Backoff::default();
         loop {
             let permit = self
@@ -222,7 +228,8 @@ impl Client {
                 .acquire()
                 .await;
             match self.fetch_settlement(query.shard, &query.set).await {
-                Ok(answer) => return answer,
+                Ok(answer) => return Some(answer),
+                Err(error) if error.code == Code::OutOfRange => return None,
                 Err(error) => tracing::debug!(shard = %query.shard, %error, "no settlement proof"),
             }
             drop(permit);

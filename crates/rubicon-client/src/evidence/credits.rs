@@ -158,6 +158,19 @@ impl<T> CreditTracker<T> {
         }
     }
 
+    /// Ends the wait for the credits of `query`, which no server can prove. Their payments become `PRUNED`.
+    pub(crate) fn mark_pruned(&mut self, query: CreditQuery) {
+        for credit in query.credits {
+            let result = &mut self.debits.waiting[credit.debit_index].result;
+            *result = PaymentResult {
+                status: PaymentStatus::Pruned.into(),
+                shard: result.shard,
+                ..PaymentResult::default()
+            };
+            self.debits.decide_credit(credit, false, 0);
+        }
+    }
+
     /// Returns the payments whose credits have all been decided since the last call.
     pub fn take_results(&mut self) -> Vec<(T, PaymentResult)> {
         std::mem::take(&mut self.debits.finished)
@@ -198,10 +211,12 @@ impl<T> Debits<T> {
             undecided_count,
             ..
         } = &mut self.waiting[credit.debit_index];
-        result.settled_master_height = result.settled_master_height.max(master_height);
-        if has_bounced {
-            result.set_status(PaymentStatus::Bounced);
-            result.bounced_transfers.push(credit.transfer_index);
+        if result.status() != PaymentStatus::Pruned {
+            result.settled_master_height = result.settled_master_height.max(master_height);
+            if has_bounced {
+                result.set_status(PaymentStatus::Bounced);
+                result.bounced_transfers.push(credit.transfer_index);
+            }
         }
         *undecided_count -= 1;
         if *undecided_count == 0 {

@@ -68,6 +68,13 @@ impl Client {
         if status.reason() == Reason::Unavailable {
             return Err(describe_timeout());
         }
+        if status.status() == PaymentStatus::Pruned {
+            let message = format!(
+                "history unavailable: payment {} is debited, but no server retains the outcome of its credits",
+                payment.id()
+            );
+            return Err(ClientError::new(Code::OutOfRange, message));
+        }
         if status.status() != PaymentStatus::Debited {
             let mut tracker = self.verifier().track_credits(&payment, &result);
             let shards = ShardSet::all(self.shard_count());

@@ -7,6 +7,7 @@ mod known_issues;
 #[path = "../mock/mod.rs"]
 mod mock;
 mod pay_timeout;
+mod pruned_proofs;
 mod retired_keys;
 mod spare_indexers;
 

@@ -14,9 +14,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetMasterBlockRequest, GetMasterBlockResponse, GetStatementRequest, GetStatusRequest,
-    MasterSummary, PaymentResult, PaymentStatus, Reason, StatementPage, SubmitPaymentRequest,
-    SubmitRequest, SubmitResponse, WatchAccountRequest, WatchRoutingRequest,
+    GetMasterBlockRequest, GetMasterBlockResponse, GetSettlementRequest, GetSettlementResponse,
+    GetStatementRequest, GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, Reason,
+    StatementPage, SubmitPaymentRequest, SubmitRequest, SubmitResponse, WatchAccountRequest,
+    WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_ledger::{Action, PaymentContent, SignedPayment};
@@ -142,6 +143,7 @@ pub struct Collator {
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
     pub statements: Calls<GetStatementRequest, StatementPage>,
     pub subscriptions: Calls<WatchAccountRequest, StatementPage>,
+    pub settlements: Calls<GetSettlementRequest, GetSettlementResponse>,
     pub statuses: Calls<GetStatusRequest, PaymentResult>,
 }
 
@@ -230,6 +232,13 @@ impl Rubicon for Collator {
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         self.accounts.wait_for_response(request).await
+    }
+
+    async fn get_settlement(
+        &self,
+        request: Request<GetSettlementRequest>,
+    ) -> Reply<GetSettlementResponse> {
+        self.settlements.wait_for_response(request).await
     }
 
     async fn get_statement(&self, request: Request<GetStatementRequest>) -> Reply<StatementPage> {
@@ -336,6 +345,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             accounts: Calls::new(),
             statements: Calls::new(),
             subscriptions: Calls::new(),
+            settlements: Calls::new(),
             statuses: Calls::new(),
         });
         collator.publish_summary(1, 0, 0);
