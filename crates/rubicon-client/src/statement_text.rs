@@ -28,23 +28,9 @@ const CSV_COLUMNS: [&str; 15] = [
     "payment_id",
     "action",
 ];
-/// A spreadsheet may parse a cell that starts with one of these, or its abbreviation, as a value.
-const VALUE_KEYWORDS: [&str; 14] = [
-    "january",
-    "february",
-    "march",
-    "april",
-    "may",
-    "june",
-    "july",
-    "august",
-    "september",
-    "october",
-    "november",
-    "december",
-    "true",
-    "false",
-];
+/// A spreadsheet may parse a cell that starts with one of these, or its abbreviation, as a value. Each
+/// line has one language's months and Booleans. Any word with a letter outside ASCII counts too.
+const VALUE_KEYWORDS: &str = include_str!("value_keywords.txt");
 
 /// Says which entries before `end_time_ms` an indexer lacks, if its newest block has `chain_time_ms`.
 pub fn describe_unindexed_period(chain_time_ms: u64, end_time_ms: u64) -> Option<String> {
@@ -136,12 +122,12 @@ pub fn escape_reference(reference: &str) -> String {
     let is_followed_by_word = (suffix.chars())
         .find(|character| character.is_alphanumeric())
         .is_some_and(char::is_alphabetic);
-    let is_keyword = prefix.len() >= 3
-        && !is_followed_by_word
-        && VALUE_KEYWORDS
-            .iter()
-            .any(|keyword| keyword.starts_with(&prefix));
-    match (prefix.is_empty() && !reference.is_empty()) || is_keyword {
+    let is_keyword = !prefix.is_ascii()
+        || (prefix.len() >= 3
+            && VALUE_KEYWORDS
+                .split_whitespace()
+                .any(|keyword| keyword.starts_with(&prefix)));
+    match (prefix.is_empty() && !reference.is_empty()) || (is_keyword && !is_followed_by_word) {
         true => format!("'{reference}"),
         false => reference.to_owned(),
     }
@@ -202,11 +188,25 @@ mod tests {
             "Mar-7",
             "May 5 3pm",
             "TRUE",
+            "Okt 5",
+            "janv.-27",
+            "ene-5",
+            "März 2027",
+            "май 5",
+            "WAHR",
             "'a",
         ] {
             assert_eq!(escape_reference(reference), format!("'{reference}"));
         }
-        for reference in ["", "inv-7", "a1", "market 7", "May salary", "true story"] {
+        for reference in [
+            "",
+            "inv-7",
+            "a1",
+            "market 7",
+            "May salary",
+            "true story",
+            "März Miete",
+        ] {
             assert_eq!(escape_reference(reference), reference);
         }
     }
