@@ -1,6 +1,8 @@
 //! One listening port: its limits, its accept loop and its drain.
 
 use std::{
+    collections::HashMap,
+    convert::Infallible,
     io,
     net::SocketAddr,
     sync::{
@@ -12,10 +14,11 @@ use std::{
 
 use axum::Router;
 use rubicon_api::credential::verify_credential;
-use rubicon_types::{Hash, NodeId, Topology};
+use rubicon_types::{Hash, NodeId, PublicKey, Topology};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::TcpListener,
+    sync::watch,
     task::JoinSet,
     time::{Instant, sleep},
 };
@@ -70,7 +73,7 @@ pub struct Peers {
     pub chain_id: Hash,
     /// The port's URL in `topology`.
     pub api_url: String,
-    /// The processes and their keys.
+    /// The processes and their keys, until [`Acceptor::set_topology`] replaces them.
     pub topology: Topology,
 }
 
@@ -85,6 +88,15 @@ pub(crate) struct Port {
     pub drained: CancellationToken,
     is_draining: AtomicBool,
     peers: Option<Peers>,
+    /// The processes for which the port reserves capacity.
+    pub node_ids: watch::Sender<HashMap<PublicKey, NodeId>>,
+}
+
+fn collect_node_ids(topology: &Topology) -> HashMap<PublicKey, NodeId> {
+    topology
+        .iter()
+        .map(|(id, node)| (node.public_key, id))
+        .collect()
 }
 
 impl Port {
@@ -92,6 +104,10 @@ impl Port {
         let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
         let max_connections = u64::from(config.max_connections).min(max_files / 4 * 3);
         let [connections_name, bytes_name] = config.limit_names;
+        let node_ids = config
+            .peers
+            .as_ref()
+            .map(|peers| collect_node_ids(&peers.topology));
         Arc::new(Self {
             connections: Limit::new(connections_name, max_connections as usize),
             bytes: Limit::from_mib(bytes_name, config.max_buffered_mib as usize),
@@ -100,6 +116,7 @@ impl Port {
             drain_deadline: CancellationToken::new(),
             drained: CancellationToken::new(),
             is_draining: AtomicBool::new(false),
+            node_ids: watch::Sender::new(node_ids.unwrap_or_default()),
             peers: config.peers,
         })
     }
@@ -108,12 +125,10 @@ impl Port {
         self.is_draining.load(Relaxed)
     }
 
-    /// The process that signed `credential`. A caller with any other credential is an ordinary client.
-    pub fn identify_node(&self, credential: &[u8]) -> Option<NodeId> {
+    /// The key that signed `credential` for this port.
+    pub fn verify_credential(&self, credential: &[u8]) -> Option<PublicKey> {
         let peers = self.peers.as_ref()?;
-        let key = verify_credential(&peers.chain_id, &peers.api_url, credential)?;
-        let mut nodes = peers.topology.iter();
-        nodes.find_map(|(id, node)| (node.public_key == key).then_some(id))
+        verify_credential(&peers.chain_id, &peers.api_url, credential)
     }
 
     async fn wait_for_answers(&self, timeout: Duration) {
@@ -148,6 +163,23 @@ impl Acceptor {
     /// The certificate, if the port serves TLS.
     pub fn certificate(&self) -> Option<&Certificate> {
         self.certificate.as_deref()
+    }
+
+    /// Reserves capacity for the active processes of `topology`, and closes the connections of former ones.
+    pub fn set_topology(&self, topology: &Topology) {
+        self.port.node_ids.send_replace(collect_node_ids(topology));
+    }
+
+    /// Calls [`set_topology`](Self::set_topology) with the current and each later value of `topologies`.
+    pub async fn follow_topology(
+        &self,
+        mut topologies: watch::Receiver<Arc<Topology>>,
+    ) -> Infallible {
+        topologies.mark_changed();
+        while topologies.changed().await.is_ok() {
+            self.set_topology(&topologies.borrow());
+        }
+        std::future::pending().await
     }
 
     /// Passes each request on `listener` to `router`, until the future is dropped. Needs a Tokio runtime.

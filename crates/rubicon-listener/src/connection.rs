@@ -25,7 +25,7 @@ use rubicon_api::{
     credential::CREDENTIAL_HEADER,
     response_budget::{self, ResponseBudget},
 };
-use rubicon_types::NodeId;
+use rubicon_types::PublicKey;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -63,8 +63,10 @@ pub(crate) struct ConnectionService {
     router: Router,
     /// The connection's part of the connection limit.
     permit: Mutex<Permit>,
-    /// The first credential on this connection and its process, so that it costs one signature check.
-    credential: OnceLock<(HeaderValue, Option<NodeId>)>,
+    /// The first credential on this connection and its signer, so that it costs one signature check.
+    credential: OnceLock<(HeaderValue, Option<PublicKey>)>,
+    /// That signer, once the connection has used its reserved capacity.
+    member_key: OnceLock<PublicKey>,
 }
 
 impl ConnectionService {
@@ -79,6 +81,7 @@ impl ConnectionService {
             connection: caller.connection,
             router,
             credential: OnceLock::new(),
+            member_key: OnceLock::new(),
         }))
     }
 
@@ -133,12 +136,24 @@ impl ConnectionService {
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let result = tokio::select! {
             result = connection.as_mut() => result,
+            () = self.wait_for_removal() => Err("its key has left the topology".into()),
             () = self.connection.port.drained.cancelled() => {
                 connection.as_mut().graceful_shutdown();
                 connection.await
             }
         };
         result.map_err(io::Error::other)
+    }
+
+    /// Completes when the process whose capacity this connection uses has left the topology.
+    async fn wait_for_removal(&self) {
+        let mut node_ids = self.connection.port.node_ids.subscribe();
+        let removal = node_ids.wait_for(|ids| {
+            self.member_key
+                .get()
+                .is_some_and(|key| !ids.contains_key(key))
+        });
+        drop(removal.await);
     }
 
     async fn handle_request(
@@ -198,16 +213,26 @@ impl ConnectionService {
         let Some(credential) = headers.get(CREDENTIAL_HEADER) else {
             return create_caller(None);
         };
-        let (verified, node) = self.credential.get_or_init(|| {
-            let node = self.connection.port.identify_node(credential.as_bytes());
-            if node.is_some()
-                && let Ok(permit) = acquire_connection_permit(&create_caller(node))
-            {
-                *self.permit.lock() = permit;
-            }
-            (credential.clone(), node)
+        let port = &self.connection.port;
+        let (verified, key) = (self.credential).get_or_init(|| {
+            (
+                credential.clone(),
+                port.verify_credential(credential.as_bytes()),
+            )
         });
-        create_caller(node.filter(|_| verified == credential))
+        let Some(key) = key.filter(|_| verified == credential) else {
+            return create_caller(None);
+        };
+        // The borrow delays a change of the topology until `member_key` is set.
+        let node_ids = port.node_ids.borrow();
+        let caller = create_caller(node_ids.get(&key).copied());
+        if caller.is_topology_process()
+            && self.member_key.set(key).is_ok()
+            && let Ok(permit) = acquire_connection_permit(&caller)
+        {
+            *self.permit.lock() = permit;
+        }
+        caller
     }
 }
 

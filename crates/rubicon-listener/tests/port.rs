@@ -270,7 +270,13 @@ async fn only_a_topology_key_signed_for_this_server_gets_reserved_capacity() {
         peers: Some(peers),
         ..create_small_config()
     };
-    let (_, address) = start_port(config, Router::new().route("/export", get(export_blocks)));
+    let mut topology = config.peers.clone().unwrap().topology;
+    let (acceptor, address) =
+        start_port(config, Router::new().route("/export", get(export_blocks)));
+    let send_request = async |credential: String| {
+        let request = format!("GET /export HTTP/1.0\r\n{CREDENTIAL_HEADER}: {credential}\r\n\r\n");
+        send_text(address, &request).await
+    };
     let mut streams = Vec::new();
     for (credential, expected_status) in [
         ("none".to_owned(), 200),
@@ -285,10 +291,20 @@ async fn only_a_topology_key_signed_for_this_server_gets_reserved_capacity() {
         ),
         (create_credential(&Hash::ZERO, API_URL, &indexer_key), 200),
     ] {
-        let request = format!("GET /export HTTP/1.0\r\n{CREDENTIAL_HEADER}: {credential}\r\n\r\n");
-        let mut stream = send_text(address, &request).await;
+        let mut stream = send_request(credential).await;
         assert_eq!(read_status(&mut stream).await, Some(expected_status));
         streams.push(stream);
+    }
+
+    topology.nodes[0].public_key = other_key.public_key();
+    acceptor.set_topology(&topology);
+    let mut removed_stream = streams.pop().unwrap();
+    let _ = timeout(TIMEOUT, removed_stream.read_to_end(&mut Vec::new()))
+        .await
+        .unwrap();
+    for (key, expected_status) in [(&indexer_key, 429), (&other_key, 200)] {
+        let mut stream = send_request(create_credential(&Hash::ZERO, API_URL, key)).await;
+        assert_eq!(read_status(&mut stream).await, Some(expected_status));
     }
 }
 

@@ -1,5 +1,7 @@
 //! The peer port of a process, and the API port of a collator, gateway or indexer.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use futures::{FutureExt, future::BoxFuture};
 use rubicon_api::proto::{
@@ -9,7 +11,8 @@ use rubicon_api::proto::{
 use rubicon_listener::{Acceptor, Peers, PortConfig, TlsConfig, bind_listener};
 use rubicon_network::{Identity, Network};
 use rubicon_runtime::Runtime;
-use tokio::net::TcpListener;
+use rubicon_types::Topology;
+use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
 use crate::{MembersFile, NodeSetup};
@@ -79,13 +82,19 @@ impl NodeSetup {
     pub fn open_grpc_port(
         &self,
         service: impl Rubicon,
+        topologies: watch::Receiver<Arc<Topology>>,
     ) -> Result<(Acceptor, BoxFuture<'static, Result<()>>)> {
         let service = RubiconServer::new(service).max_decoding_message_size(MAX_REQUEST_BYTES);
         let router = Routes::new(service).prepare().into_axum_router();
         let listener = self.bind_api_listener()?;
         let acceptor = Acceptor::new(self.create_port_config())?;
         let server = acceptor.clone();
-        let task = async move { server.serve_connections(listener, router).await };
+        let task = async move {
+            tokio::select! {
+                () = server.serve_connections(listener, router) => {}
+                never = server.follow_topology(topologies) => match never {},
+            }
+        };
         Ok((acceptor, task.map(Ok).boxed()))
     }
 }

@@ -115,7 +115,7 @@ pub(crate) async fn start_node(
                 node.admissions.clone(),
             )
             .with_test_accounts(setup.read_test_accounts_json());
-            Some(setup.open_grpc_port(service)?).unzip()
+            Some(setup.open_grpc_port(service, node.network.watch_topology())?).unzip()
         }
         _ => (None, None),
     };

@@ -25,7 +25,11 @@ pub async fn start_peer(deployment: &Deployment, id: NodeId) -> Result<TestPeer>
             node.master.clone(),
             node.admissions.clone(),
         );
-        tokio::spawn(setup.open_grpc_port(service)?.1);
+        tokio::spawn(
+            setup
+                .open_grpc_port(service, node.network.watch_topology())?
+                .1,
+        );
     }
     Ok(TestPeer {
         runtime,

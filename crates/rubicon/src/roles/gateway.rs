@@ -7,7 +7,7 @@ use rubicon_client::Client;
 use rubicon_gateway::{Gateway, GatewayConfig};
 use rubicon_node::{MembersFile, NodeSetup, Service};
 use rubicon_runtime::Runtime;
-use rubicon_types::Membership;
+use rubicon_types::{Membership, Topology};
 
 use crate::checkpoint_file::{load_checkpoint, save_checkpoint};
 
@@ -25,14 +25,29 @@ pub fn start_gateway(_: &Runtime, setup: &NodeSetup) -> Result<Service> {
     load_checkpoint(gateway.client().verifier(), &checkpoint_path)?;
     let (api, ready_gateway) = (gateway.acceptor().clone(), gateway.clone());
     let members_file = setup.create_members_file();
+    let topology = setup.topology.clone();
     let task = async move {
         tokio::join!(
             gateway.serve(listener),
+            follow_members(&gateway, topology),
             save_memberships(gateway.client(), members_file, &checkpoint_path)
         );
         Ok(())
     };
     Ok(Service::new(task, move || ready_gateway.check_readiness()).with_api(api))
+}
+
+/// Keeps the reserved capacity of the API port with the current members.
+async fn follow_members(gateway: &Gateway, mut topology: Topology) {
+    let client = gateway.client();
+    let mut summaries = client.watch_routing();
+    while summaries.changed().await.is_ok() {
+        let membership = client.wait_for_master_state(0).await.get_membership();
+        if (topology.get_membership()).is_none_or(|known| membership.supersedes(known)) {
+            topology = topology.apply_membership(client.genesis(), &membership);
+            gateway.acceptor().set_topology(&topology);
+        }
+    }
 }
 
 /// Keeps `members.json` and the checkpoint current, so that after a restart the gateway finds the

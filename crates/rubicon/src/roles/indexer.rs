@@ -54,6 +54,7 @@ pub fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         ..
     } = setup;
     let network = setup.bind_network(runtime)?;
+    let topologies = network.watch_topology();
     let (archive, archiver) = match start_private_archiver(runtime, &network, setup)? {
         Some((archive, archiver)) => (Some(archive), Some(archiver)),
         None => (setup.open_archive()?, None),
@@ -76,7 +77,7 @@ pub fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     };
     let indexer = Indexer::open(indexer_config, history)
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
-    let (api, api_task) = setup.open_grpc_port(indexer.clone())?;
+    let (api, api_task) = setup.open_grpc_port(indexer.clone(), topologies)?;
     let (ready_indexer, (shutdown, stopped)) = (indexer.clone(), oneshot::channel());
     let task = async move {
         tokio::select! {
