@@ -53,27 +53,82 @@ async fn follow_members(gateway: &Gateway, mut topology: Topology) {
 /// Keeps `members.json` and the checkpoint current, so that after a restart the gateway finds the
 /// collators, and knows which validators have been replaced.
 async fn save_memberships(client: &Client, file: MembersFile, checkpoint_path: &Path) {
-    let mut saved = Membership::new(&client.genesis().config);
+    let mut saver = MembershipSaver::new(Membership::new(&client.genesis().config));
     let mut summaries = client.watch_routing();
     while summaries.changed().await.is_ok() {
         let membership = client.wait_for_master_state(0).await.get_membership();
-        if membership.supersedes(&saved) {
-            saved = membership.clone();
-            let (file, verifier, path) = (
-                file.clone(),
-                client.verifier().clone(),
-                checkpoint_path.to_owned(),
-            );
-            let save = move || {
-                file.save_membership(&membership);
-                if let Err(error) = save_checkpoint(&verifier, &path) {
-                    tracing::warn!(
-                        error = format!("{error:#}"),
-                        "the epochs are not saved for a restart"
-                    );
-                }
-            };
-            let _ = tokio::task::spawn_blocking(save).await;
+        let (file, verifier, path) = (
+            file.clone(),
+            client.verifier().clone(),
+            checkpoint_path.to_owned(),
+        );
+        let write_files = move |membership: &Membership| {
+            file.write_membership(membership)?;
+            save_checkpoint(&verifier, &path).map(drop)
+        };
+        saver.save_membership(membership, write_files).await;
+    }
+}
+
+struct MembershipSaver {
+    saved: Membership,
+    has_failed: bool,
+}
+
+impl MembershipSaver {
+    fn new(saved: Membership) -> Self {
+        Self {
+            saved,
+            has_failed: false,
         }
+    }
+
+    /// Calls `write_files` unless `membership` is saved, and logs the first of consecutive failures.
+    async fn save_membership(
+        &mut self,
+        membership: Membership,
+        write_files: impl FnOnce(&Membership) -> Result<()> + Send + 'static,
+    ) {
+        if !membership.supersedes(&self.saved) {
+            return;
+        }
+        let save = move || write_files(&membership).map(|()| membership);
+        match tokio::task::spawn_blocking(save).await {
+            Ok(Ok(membership)) => *self = Self::new(membership),
+            Ok(Err(error)) if !self.has_failed => {
+                self.has_failed = true;
+                tracing::warn!(
+                    error = format!("{error:#}"),
+                    "the members are not saved for a restart"
+                );
+            }
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::EpochConfig;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn failed_save_is_repeated() {
+        let mut membership = Membership::new(&EpochConfig::new(0));
+        let mut saver = MembershipSaver::new(membership.clone());
+        membership.master_height += 1;
+        membership.next = Some(membership.current.clone());
+        let (sender, attempts) = std::sync::mpsc::channel();
+        for attempt_index in 0..3 {
+            let sender = sender.clone();
+            let write_files = move |_: &Membership| {
+                sender.send(attempt_index)?;
+                anyhow::ensure!(attempt_index > 0, "the disk is full");
+                Ok(())
+            };
+            saver.save_membership(membership.clone(), write_files).await;
+        }
+        assert_eq!(Vec::from_iter(attempts.try_iter()), [0, 1]);
     }
 }
