@@ -119,7 +119,12 @@ impl Client {
         Ok(Self(
             Arc::new(ClientState {
                 chain_id: genesis.compute_chain_id(),
-                routing: Routing::new(gateway.clone(), collators, verifier.clone()),
+                routing: Routing::new(
+                    gateway.clone(),
+                    collators,
+                    indexers.clone(),
+                    verifier.clone(),
+                ),
                 verifier,
                 predecessors: genesis
                     .shards

@@ -15,11 +15,11 @@ use rubicon_types::decode;
 use tokio::{
     sync::watch,
     task::JoinSet,
-    time::{Instant, sleep, timeout_at},
+    time::{Instant, sleep, timeout, timeout_at},
 };
 
 use crate::{
-    ClientError,
+    ClientError, READ_TIMEOUT,
     clock::TimeSample,
     collators::Collators,
     epochs::fetch_epoch_starts,
@@ -58,11 +58,17 @@ pub(crate) struct StateWatch {
 }
 
 impl Routing {
-    pub fn new(gateway: Option<Arc<Server>>, collators: Collators, verifier: Verifier) -> Self {
+    pub fn new(
+        gateway: Option<Arc<Server>>,
+        collators: Collators,
+        indexers: Vec<Arc<Server>>,
+        verifier: Verifier,
+    ) -> Self {
         Self {
             publisher: Arc::new(Publisher {
                 gateway,
                 collators,
+                indexers,
                 summaries: watch::Sender::new(None),
                 states: watch::Sender::new(None),
                 time_sample: watch::Sender::new(None),
@@ -130,6 +136,9 @@ impl Routing {
             };
             watchers.spawn(watch_sources(list_share, self.publisher.clone()));
         }
+        if self.publisher.gateway.is_none() {
+            watchers.spawn(discover_collators(self.publisher.clone()));
+        }
         watchers
     }
 }
@@ -164,6 +173,7 @@ impl StateWatch {
 struct Publisher {
     gateway: Option<Arc<Server>>,
     collators: Collators,
+    indexers: Vec<Arc<Server>>,
     /// Each summary keeps its `proof`, which a gateway passes on.
     summaries: watch::Sender<Option<Arc<MasterSummary>>>,
     states: watch::Sender<Option<Arc<MasterState>>>,
@@ -257,18 +267,51 @@ async fn watch_sources(list_share: impl Fn() -> Vec<Arc<Server>>, publisher: Arc
     }
 }
 
+/// Asks the indexers in turn while no master state arrives, because every known collator may have been replaced.
+async fn discover_collators(publisher: Arc<Publisher>) {
+    let mut states = publisher.states.subscribe();
+    for indexer in publisher.indexers.iter().cycle() {
+        while timeout(SILENCE_TIMEOUT, states.changed()).await.is_ok() {}
+        if let Ok(Err(error)) = timeout(READ_TIMEOUT, adopt_later_epoch(indexer, &publisher)).await
+        {
+            tracing::debug!(url = indexer.url, %error, "cannot read the master state of an indexer");
+        }
+    }
+}
+
+/// Adopts the master state of `indexer` unless one of the newest epoch is known. Further states would
+/// make a gateway look ready although it reaches no collator.
+async fn adopt_later_epoch(indexer: &Server, publisher: &Publisher) -> Result<(), ClientError> {
+    let mut stub = (indexer.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
+    fetch_epoch_starts(stub.clone(), &publisher.verifier).await?;
+    let known_epoch = (publisher.states.borrow().as_ref()).map(|state| state.config.epoch);
+    if known_epoch < Some(publisher.verifier.finality().latest_epoch().number()) {
+        let mut messages = stub
+            .watch_routing(create_proof_request())
+            .await?
+            .into_inner();
+        if let Some(message) = messages.message().await? {
+            publisher.adopt_message(&message, false).await?;
+        }
+    }
+    Ok(())
+}
+
+fn create_proof_request() -> WatchRoutingRequest {
+    WatchRoutingRequest {
+        proof_only: true,
+        ..WatchRoutingRequest::default()
+    }
+}
+
 /// Returns when the source is silent, lags or sends an invalid summary, and fails if its call does.
 async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), ClientError> {
     let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
-    let request = WatchRoutingRequest {
-        proof_only: true,
-        ..WatchRoutingRequest::default()
-    };
     let mut deadline = Instant::now() + SILENCE_TIMEOUT;
     let subscribe = async {
         // A recovery can restart at a lower master height, which only its epoch start shows.
         let _ = fetch_epoch_starts(stub.clone(), &publisher.verifier).await;
-        Ok::<_, ClientError>(stub.watch_routing(request).await?)
+        Ok::<_, ClientError>(stub.watch_routing(create_proof_request()).await?)
     };
     let Ok(response) = timeout_at(deadline, subscribe).await else {
         return Ok(());

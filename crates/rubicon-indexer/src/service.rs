@@ -303,6 +303,33 @@ impl Rubicon for Indexer {
         Ok(Response::new(proto::GetIndexerStatusResponse { indexers }))
     }
 
+    async fn get_epoch_starts(
+        &self,
+        request: Request<proto::GetEpochStartsRequest>,
+    ) -> Reply<proto::GetEpochStartsResponse> {
+        let starts = (self.0.history.verifier()).list_start_page(request.get_ref().first_epoch);
+        Ok(Response::new(proto::GetEpochStartsResponse {
+            starts: encode(&starts).into(),
+        }))
+    }
+
+    async fn watch_routing(
+        &self,
+        request: Request<proto::WatchRoutingRequest>,
+    ) -> Reply<BoxStream<proto::MasterSummary>> {
+        if !request.get_ref().proof_only {
+            return Err(Status::unimplemented(
+                "an indexer serves WatchRouting only with proof_only",
+            ));
+        }
+        let permit = self.0.limits.calls.acquire_permit()?;
+        self.0.forks.check_chain()?;
+        let summary = (self.0.history.get_state_proof())
+            .map(|proof| proto::MasterSummary::from_proof(proof.summary().height, Some(&proof)))
+            .ok_or_else(|| Status::unavailable("the indexer has no master state yet"));
+        Ok(Response::new(permit.attach(stream::iter([summary]))))
+    }
+
     async fn get_master_block(
         &self,
         request: Request<proto::GetMasterBlockRequest>,

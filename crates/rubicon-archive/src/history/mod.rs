@@ -22,7 +22,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
-use rubicon_master::{FinalityVerifier, MasterState};
+use rubicon_master::{FinalityVerifier, MasterState, StateProof};
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{Genesis, Header, NodeId, Topology};
@@ -64,6 +64,8 @@ struct HistorySources<A> {
     master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
     /// The last master state that was read for its revisions.
     revision_state: Mutex<Option<Arc<MasterState>>>,
+    /// The proof of the last valid master state that a replica sent.
+    state_proof: Mutex<Option<StateProof>>,
     /// The last range of master heights that the replicas were found to lack.
     unheld_heights: Mutex<Range<u64>>,
     /// Whether the last master block came from the archive, which is then asked first.
@@ -113,6 +115,7 @@ impl<A: Application> History<A> {
             block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::default(),
+            state_proof: Mutex::default(),
             unheld_heights: Mutex::default(),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,

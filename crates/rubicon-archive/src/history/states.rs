@@ -37,6 +37,11 @@ impl<A: Application> History<A> {
         self.request_master_state(peer, min_height).await
     }
 
+    /// The proof of the last valid master state that a replica sent. [`Self::follow_members`] renews it each second.
+    pub fn get_state_proof(&self) -> Option<StateProof> {
+        self.0.state_proof.lock().clone()
+    }
+
     async fn request_master_state(
         &self,
         peer: NodeId,
@@ -47,10 +52,11 @@ impl<A: Application> History<A> {
             .send_request::<StateProof>(peer, &HistoryRequest::MasterState, REQUEST_TIMEOUT)
             .await
         {
-            Some(Answer::Found(proof)) => proof
+            Some(Answer::Found(proof)) => (proof.clone())
                 .verify_state(self.verifier())
                 .ok()
-                .filter(|state| state.height >= min_height),
+                .filter(|state| state.height >= min_height)
+                .inspect(|_| *self.0.state_proof.lock() = Some(proof)),
             _ => None,
         };
         match &state {

@@ -271,3 +271,16 @@ async fn recovery_fails_cursors_into_dropped_blocks_and_saves_their_payments() {
     assert_eq!(line["id"], ids[1].to_string());
     assert_eq!(line["transfers"][0]["amount"], "201");
 }
+
+#[tokio::test]
+async fn client_without_a_reachable_collator_gets_the_master_state_from_an_indexer() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.run_ticks(2);
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let silent_collator = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut chain_info = client.chain_info().clone();
+    chain_info.collator_urls = vec![format!("http://{}", silent_collator.local_addr().unwrap())];
+    let client = Client::from_chain_info(chain_info).unwrap();
+    assert_eq!(client.get_state().await.unwrap().height, 2);
+}
