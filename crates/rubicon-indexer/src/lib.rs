@@ -7,7 +7,7 @@
 //!
 //! | Module | Job |
 //! |---|---|
-//! | `indexer` | Opens, runs and rebuilds the database |
+//! | `indexer`, `clock` | Open, run and rebuild the database; correct the clock |
 //! | `follower`, `prefetch`, `source`, `inbound`, `ingest`, `references` | Turn final blocks into rows |
 //! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
 //! | `gaps`, `dropped` | Track missing history, save the payments that a recovery undoes |
@@ -20,6 +20,7 @@
 
 mod balances;
 mod checkpoints;
+mod clock;
 mod cursor;
 mod database;
 mod dropped;

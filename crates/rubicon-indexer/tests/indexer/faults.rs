@@ -284,3 +284,26 @@ async fn client_without_a_reachable_collator_gets_the_master_state_from_an_index
     let client = Client::from_chain_info(chain_info).unwrap();
     assert_eq!(client.get_state().await.unwrap().height, 2);
 }
+
+#[tokio::test]
+async fn clock_that_was_wrong_at_the_start_is_corrected() {
+    const HOUR_US: i64 = 3_600_000_000;
+    for error_us in [-HOUR_US, HOUR_US] {
+        let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+        chain.time_ms = rubicon_client::get_unix_time_ms();
+        let config = chain.cluster.create_config(directory.path());
+        let runtime = config.runtime.clone();
+        runtime.adjust_clock(error_us);
+        let running = chain.cluster.start_indexer(config).await;
+        let chain = std::cell::RefCell::new(chain);
+        let wait_for_correction = wait_until(async || {
+            tokio::time::sleep(std::time::Duration::from_millis(rubicon_types::TICK_MS)).await;
+            chain.borrow_mut().run_ticks(1);
+            (runtime.now_ms().abs_diff(chain.borrow().time_ms) < 60_000).then_some(())
+        });
+        tokio::select! {
+            () = wait_for_correction => {}
+            never = running.indexer.correct_clock(&runtime) => match never {},
+        }
+    }
+}

@@ -79,9 +79,11 @@ pub fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
     let (api, api_task) = setup.open_grpc_port(indexer.clone(), topologies)?;
     let (ready_indexer, (shutdown, stopped)) = (indexer.clone(), oneshot::channel());
+    let runtime = runtime.clone();
     let task = async move {
         tokio::select! {
             result = indexer.follow_chain(async { stopped.await.unwrap_or(()) }) => Ok(result?),
+            never = indexer.correct_clock(&runtime) => match never {},
             Err(error) = api_task => Err(error),
         }
     };
