@@ -17,7 +17,8 @@ use rubicon_types::{ShardId, StartReason, TICK_MS};
 use crate::{
     IndexerError,
     error::Result,
-    keys::{BlockPart, Location, MAX_ORDINAL, encode_block_prefix},
+    gaps::Gap,
+    keys::{BlockPart, Location, encode_block_prefix},
     reader::{Order, Reader},
     rows::{BlockEntry, BlockRow},
 };
@@ -73,40 +74,28 @@ impl Reader<'_> {
                 return Err(IndexerError::new_request(Code::InvalidArgument, message));
             }
         };
-        let kept_master_height = match fields.is_empty() {
-            true => self.check_location(shard, location)?,
+        let (epoch, is_dropped) = match fields.is_empty() {
+            true => (0, self.is_location_ambiguous(shard, location)?),
             false => {
                 let (epoch, master_height) = (fields.get_u32(), fields.get_u64());
-                match self.check_epoch(epoch, master_height)? {
-                    None if self.has_other_block(shard, location, cursor)? => Some(0),
-                    kept_master_height => kept_master_height,
-                }
+                let is_dropped = self.is_outside_epoch(epoch, master_height)?
+                    || self.has_other_block(shard, location, cursor)?;
+                (epoch, is_dropped)
             }
         };
-        match kept_master_height {
-            None => Ok(Some(location)),
-            Some(height) => Err(ClientError::from(self.find_resume_point(shard, height)?).into()),
+        match is_dropped {
+            true => Err(ClientError::from(self.find_resume_point(shard, epoch)?).into()),
+            false => Ok(Some(location)),
         }
     }
 
-    /// If `epoch` ended below `master_height`: a master height up to which that branch is kept.
-    fn check_epoch(&self, epoch: u32, master_height: u64) -> Result<Option<u64>> {
+    /// Whether `epoch` ended below `master_height`.
+    fn is_outside_epoch(&self, epoch: u32, master_height: u64) -> Result<bool> {
         if epoch > self.get_verifier().latest_epoch().number() {
             return Err(describe_delay(&format!("epoch {epoch} of the cursor")));
         }
         let next_epoch = self.get_verifier().get_epoch(epoch + 1);
-        let is_dropped = next_epoch.is_some_and(|next| next.parent_height < master_height);
-        Ok(is_dropped.then(|| self.get_common_height(epoch + 1)))
-    }
-
-    /// A master height that every branch which the start of `epoch` dropped has in common with the
-    /// chain. The start does not say where a fork began.
-    fn get_common_height(&self, epoch: u32) -> u64 {
-        let starts = self.get_verifier().list_epoch_starts().into_iter();
-        starts
-            .map(|approved| approved.start)
-            .find(|start| start.config.epoch == epoch && start.dropped_blocks.is_empty())
-            .map_or(0, |start| start.parent_height)
+        Ok(next_epoch.is_some_and(|next| next.parent_height < master_height))
     }
 
     /// Whether the index shows that the chain has another block than `cursor` at its height.
@@ -129,9 +118,9 @@ impl Reader<'_> {
         )
     }
 
-    /// Like [`check_epoch`](Self::check_epoch), for a cursor of version 0.4.0. It counts as dropped
-    /// if a recovery can have dropped a block at its height. A shard makes one block per tick at most.
-    fn check_location(&self, shard: ShardId, location: Location) -> Result<Option<u64>> {
+    /// Whether a recovery can have dropped a block at `location`, a cursor of version 0.4.0.
+    /// A shard makes one block per tick at most.
+    fn is_location_ambiguous(&self, shard: ShardId, location: Location) -> Result<bool> {
         let (tip, height) = (self.tip.get_shard(shard)?, location.height());
         for approved in self.get_verifier().list_epoch_starts() {
             let start = approved.start;
@@ -153,34 +142,43 @@ impl Reader<'_> {
                 // Unless the recovery precedes the retention window.
                 _ => !(tip.expired_height > 0 && tip.gaps[0].last_height > start.parent_height),
             };
-            if is_ambiguous {
-                return Ok(Some(self.get_common_height(start.config.epoch)));
+            // A start does not say where an abandoned branch began.
+            if is_ambiguous || !start.dropped_blocks.is_empty() {
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
-    /// The end of the last stored block of `shard` up to `master_height`.
-    fn find_resume_point(&mut self, shard: ShardId, master_height: u64) -> Result<ResumePoint> {
+    /// The start of the statement, for a dropped cursor of `epoch`. Its branch can have left the chain
+    /// at any height, even if no recovery saw a fork. The reader keeps only the entries from before the
+    /// retention window, which it cannot read again, unless a later recovery reached back to them.
+    fn find_resume_point(&self, shard: ShardId, epoch: u32) -> Result<ResumePoint> {
+        // A rebuild finds the start of its retention window only with its first block.
+        let master_height = self.get_verifier().latest_restart_epoch().parent_height;
         if self.tip.get_master_height() < master_height {
             return Err(describe_delay(&format!(
                 "the recovery at master height {master_height}"
             )));
         }
         let tip = self.tip.get_shard(shard)?;
-        let end = self.search_blocks(shard, |block| block.master_height > master_height)?;
-        let last = self.find_block(shard, tip.get_locations().start..end, Order::NewestFirst)?;
-        Ok(match last.map(|(location, _)| location.height()) {
-            Some(height) => ResumePoint {
-                cursor: self
-                    .create_cursor(shard, Location::new(height, MAX_ORDINAL))?
-                    .into(),
-                height,
-            },
-            None => ResumePoint {
-                cursor: Vec::new(),
-                height: tip.expired_height,
-            },
+        let precedes_recoveries = |gap: &Gap| {
+            (self.get_verifier().iter_restart_epochs()).all(|restart| {
+                restart.number() <= epoch || restart.parent_height >= gap.last_height
+            })
+        };
+        let height = match tip.gaps.split_first() {
+            Some((gap, later)) if gap.first_height == 1 && precedes_recoveries(gap) => {
+                match later {
+                    [] => tip.incomplete_height,
+                    _ => tip.expired_height,
+                }
+            }
+            _ => 0,
+        };
+        Ok(ResumePoint {
+            cursor: Vec::new(),
+            height,
         })
     }
 

@@ -2,10 +2,10 @@
 
 mod chain;
 mod cluster;
+mod cursors;
 mod damage;
 mod evidence;
 mod faults;
-mod known_issues;
 mod migration;
 mod rebuild;
 mod statements;

@@ -269,9 +269,13 @@ fn shard_without_replicas_is_revived_from_the_archive() {
         assert_eq!(error["error"], "history_dropped");
         let entries = dropped_page["entries"].as_array().unwrap().iter();
         let is_kept = |entry: &Value| entry["height"].as_u64() <= error["resume_height"].as_u64();
-        assert!(entries.map(is_kept).eq([true, true, true, false]));
-        let entry = &fetch_statement("statement", &error["resume_cursor"])["entries"][0];
-        assert_eq!(entry["amount"], "50000");
+        let page = fetch_statement("statement", &error["resume_cursor"]);
+        let entries =
+            (entries.filter(|entry| is_kept(entry))).chain(page["entries"].as_array().unwrap());
+        assert_eq!(
+            Vec::from_iter(entries.map(|entry| entry["amount"].as_str().unwrap())),
+            ["1", "20", "300", "50000"]
+        );
     }
     let [dropped_id, reused_id] = [dropped_page, fetch_statement("statement", &Value::Null)]
         .map(|page| page["entries"][3]["id"].as_str().unwrap().to_owned());

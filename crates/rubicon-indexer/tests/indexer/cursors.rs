@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! Cursors of branches that the chain has left.
 
 use tempfile::tempdir;
 
@@ -8,9 +8,8 @@ use crate::{
     faults::{read_amounts, recover_onto},
 };
 
-/// known-11: a cursor of release 0.4.0, the first 8 bytes of a current one, names no block.
+/// A cursor of release 0.4.0, the first 8 bytes of a current one, names no block.
 #[tokio::test]
-#[should_panic(expected = "a 0.4.0 cursor of an abandoned branch is accepted")]
 async fn old_cursor_of_an_abandoned_branch_is_refused() {
     let (mut abandoned, mut kept) = (MockChain::start().await, MockChain::start().await);
     for (branch, amount, tick_count) in [(&mut abandoned, 10, 3), (&mut kept, 20, 4)] {
