@@ -9,18 +9,21 @@
 //! a cursor identifies its block. Up to version 0.4.0 a cursor was only the location. Entries from
 //! before protocol version 3 keep that form in their ids, because consumers deduplicate by id.
 
+use std::time::Duration;
+
 use bytes::{Buf, BufMut, Bytes};
-use rubicon_api::{ClientError, Code, ResumePoint};
+use rubicon_api::{ClientError, Code, ResumePoint, parse_field, proto::GetStatementRequest};
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{ShardId, StartReason, TICK_MS};
+use rubicon_types::{Address, ShardId, StartReason, TICK_MS};
 
 use crate::{
-    IndexerError,
+    Indexer, IndexerError,
     error::Result,
     gaps::Gap,
     keys::{BlockPart, Location, encode_block_prefix},
     reader::{Order, Reader},
     rows::{BlockEntry, BlockRow},
+    tip::Tip,
 };
 
 const LOCATION_BYTES: usize = 8;
@@ -28,8 +31,63 @@ const HASH_BYTES: usize = 8;
 const CURSOR_BYTES: usize = LOCATION_BYTES + 4 + 8 + HASH_BYTES;
 /// The first protocol version whose entry ids contain a whole cursor.
 const FULL_ID_PROTOCOL_VERSION: u32 = 3;
+/// How far the indexer's clock may be behind the chain.
+const CLOCK_TOLERANCE_MS: u64 = 2000;
+const CURSOR_TIMEOUT: Duration = Duration::from_secs(4);
+
+/// Whether `cursor` names a block of `shard` with a higher height or epoch than `tip` has.
+fn is_beyond_tip(tip: &Tip, shard: ShardId, mut cursor: &[u8]) -> bool {
+    let (Some(shard_tip), CURSOR_BYTES) = (tip.shards.get(&shard), cursor.len()) else {
+        return false;
+    };
+    Location(cursor.get_u64()).height() > shard_tip.height
+        || tip
+            .get_summary()
+            .is_none_or(|summary| cursor.get_u32() > summary.epoch)
+}
+
+impl Indexer {
+    /// Returns a chain time by which the block of the request's cursor was final. Unless the indexer
+    /// lags, it waits for the index to reach that block or that time.
+    pub(crate) async fn wait_for_cursor(&self, request: &GetStatementRequest) -> Result<u64> {
+        let (now_ms, mut tips) = (self.get_time_ms(), self.get_database().tip.subscribe());
+        let shard =
+            Address(parse_field("address", &request.address)?).shard(tips.borrow().shard_count);
+        let cursor_time_ms = now_ms + CLOCK_TOLERANCE_MS;
+        let decision = tips.wait_for(|tip| {
+            !is_beyond_tip(tip, shard, &request.cursor)
+                || tip.get_time_ms() >= cursor_time_ms
+                || tip.check_lag(now_ms).is_err()
+        });
+        drop(tokio::time::timeout(CURSOR_TIMEOUT, decision).await);
+        Ok(cursor_time_ms)
+    }
+}
 
 impl Reader<'_> {
+    /// Fails if `cursor`, whose block was final by `cursor_time_ms`, is beyond a tip that does not lag.
+    /// A recovery can drop an epoch with its start, and only time then shows that its blocks will not come.
+    pub fn check_cursor_reached(
+        &self,
+        shard: ShardId,
+        cursor: &[u8],
+        cursor_time_ms: u64,
+        is_lagging: bool,
+    ) -> Result<()> {
+        if is_lagging || !is_beyond_tip(self.tip, shard, cursor) {
+            return Ok(());
+        }
+        if self.tip.get_time_ms() < cursor_time_ms {
+            return Err(describe_delay("the block of the cursor"));
+        }
+        let epoch = self
+            .get_verifier()
+            .latest_restart_epoch()
+            .number()
+            .saturating_sub(1);
+        Err(ClientError::from(self.find_resume_point(shard, epoch)?).into())
+    }
+
     /// The cursor after the message at `location`, whose block must be stored.
     pub fn create_cursor(&mut self, shard: ShardId, location: Location) -> Result<Bytes> {
         let block = self.get_block(shard, location.height())?.id;

@@ -83,6 +83,12 @@ impl Indexer {
         self.get_database().run_job(job).await
     }
 
+    async fn read_page(&self, request: proto::GetStatementRequest) -> Result<proto::StatementPage> {
+        let cursor_time_ms = self.wait_for_cursor(&request).await?;
+        self.run_read(move |reader, now_ms| reader.read_statement(&request, now_ms, cursor_time_ms))
+            .await
+    }
+
     async fn describe_archivers(&self) -> Vec<proto::ArchiverStatus> {
         let mut cache = self.0.limits.archivers.lock().await;
         if let Some((received_at, statuses)) = &*cache
@@ -166,11 +172,7 @@ impl AccountWatch {
                 let next_block = tips.wait_for(|tip| tip.shards[&self.shard].height > height);
                 let _ = timeout(HEARTBEAT_INTERVAL, next_block).await;
             }
-            let request = self.request.clone();
-            let page = self
-                .indexer
-                .run_read(move |reader, now_ms| reader.read_statement(&request, now_ms))
-                .await?;
+            let page = self.indexer.read_page(self.request.clone()).await?;
             self.request.cursor = page.next_cursor.clone();
             self.exhausted_height = (!page.has_more).then_some(page.height);
             let previous = self.reported.replace((page.is_lagging, page.gaps.clone()));
@@ -248,8 +250,8 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetStatementRequest>,
     ) -> Reply<proto::StatementPage> {
-        self.answer_call(move |reader, now_ms| reader.read_statement(request.get_ref(), now_ms))
-            .await
+        let _permit = self.0.limits.calls.acquire_permit()?;
+        Ok(Response::new(self.read_page(request.into_inner()).await?))
     }
 
     async fn watch_account(

@@ -51,6 +51,7 @@ impl Reader<'_> {
         &mut self,
         request: &GetStatementRequest,
         now_ms: u64,
+        cursor_time_ms: u64,
     ) -> Result<StatementPage> {
         check_filters(request)?;
         let account = Address(parse_field("address", &request.address)?);
@@ -70,6 +71,7 @@ impl Reader<'_> {
             gaps: gaps.collect(),
             ..StatementPage::default()
         };
+        self.check_cursor_reached(shard, &request.cursor, cursor_time_ms, page.is_lagging)?;
         let limit = match request.limit {
             0 => DEFAULT_PAGE_LENGTH,
             limit => limit.min(MAX_PAGE_LENGTH),

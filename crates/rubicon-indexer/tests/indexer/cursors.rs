@@ -48,3 +48,27 @@ async fn old_cursor_of_an_abandoned_branch_is_refused() {
         "a 0.4.0 cursor of an abandoned branch is accepted, and gives {amounts:?}"
     );
 }
+
+#[tokio::test]
+async fn cursor_above_a_current_tip_is_dropped() {
+    // Both chains are ahead of the indexers' clocks, so a tip is later than any request.
+    let (mut dropped, mut kept) = (MockChain::start().await, MockChain::start().await);
+    dropped.run_ticks(5);
+    let (mut indexers, directories) = (Vec::new(), [tempdir().unwrap(), tempdir().unwrap()]);
+    for (chain, directory) in [&mut dropped, &mut kept].into_iter().zip(&directories) {
+        chain.submit_payment(0, create_transfers(&[(1, 10)]));
+        chain.run_ticks(2);
+        let config = chain.cluster.create_config(directory.path());
+        indexers.push(chain.cluster.connect_indexer(config).await);
+    }
+    let page = indexers[0]
+        .1
+        .get_statement(&create_statement_request(1))
+        .await;
+    let mut cursor = page.unwrap().next_cursor.to_vec();
+    for epoch in [1_u32, 3] {
+        cursor[8..12].copy_from_slice(&epoch.to_be_bytes());
+        let error = read_amounts(&indexers[1].1, &cursor).await.unwrap_err();
+        assert_eq!(error.resume_point.unwrap().height, 0);
+    }
+}
