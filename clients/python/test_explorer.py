@@ -129,7 +129,10 @@ def test_amounts_and_references_are_exact(devnet: Devnet, page: Page) -> None:
     issuer = read_key_file(devnet[1] / "issuer.key")
     for reference, expected in [
         ("<img src=x onerror=alert(1)>", "<img src=x onerror=alert(1)>"),
-        ("a\u202eb", r"a\u{202e}b"),
+        (
+            "a\u202e\u200d\u2062\u3164\U000e0041b",
+            r"a\u{202e}\u{200d}\u{2062}\u{3164}\u{e0041}b",
+        ),
         ("a\nb", "bytes 610a62"),
         ("W" * 64, "W" * 64),
     ]:
@@ -190,6 +193,7 @@ def test_account_changes_are_not_shown_as_transfers(devnet: Devnet, page: Page) 
     expected_lines = [f"{target} 1.00 USD", f"{address} 2.00 USD bounced"]
     expect(get_field(page, "To").locator("div div")).to_have_text(expected_lines)
     expect(details.locator("[data-column=kind]")).to_have_count(4)
+    expect(details.locator("strong").first).to_have_text("partly bounced")
     check_layout(page, "bounced")
 
 
@@ -209,6 +213,8 @@ def test_unpaid_payments_show_their_result_and_recipient(devnet: Devnet, page: P
         expect(get_field(page, "To")).to_have_text(recipient)
         expect(details).not_to_contain_text("Loading")
         check_layout(page, expected_status)
+        if expected_status == "unknown":
+            expect(details).to_contain_text("was refused (sequence gap)")
         if expected_status == "superseded":
             get_field(page, "Superseded by").get_by_role("link").click()
             expect(details.locator("strong").first).to_have_text("failed")
@@ -325,6 +331,32 @@ def test_missing_indexer_is_reported_until_it_returns(devnet: Devnet, page: Page
         check_layout(page, "missing-indexer")
     expect(details.locator("[data-column=change]")).to_have_text("+12.34 USD")
     expect(details.locator(".warning, .stale")).to_have_count(0)
+
+
+def test_open_page_keeps_a_result_whose_evidence_is_unavailable(devnet: Devnet, page: Page) -> None:
+    result = devnet[0].send_payment(read_key_file(devnet[1] / "1.key"), create_address(), 1)
+    details = look_up_text(page, result["id"])
+    expect(details.locator(".success")).to_contain_text("settled")
+    unknown = {"status": "unknown", "reason": "history_unavailable", "is_debited": None}
+    page.route(f"**/v1/payments/{result['id']}", create_json_handler(unknown))
+    expect(details).to_contain_text("The result is unavailable")
+    expect(details.locator(".stale .success")).to_contain_text("settled")
+
+
+def test_hidden_tab_does_not_poll(page: Page) -> None:
+    set_hidden = (
+        "(value) => { Object.defineProperty(document, 'hidden', {value, configurable: true});"
+        " document.dispatchEvent(new Event('visibilitychange')); }"
+    )
+    details = look_up_text(page, create_address())
+    page.evaluate(set_hidden, True)
+    expect(details.locator(".content.stale")).to_have_count(2)
+    urls: list[str] = []
+    page.on("request", lambda request: urls.append(request.url))
+    page.wait_for_timeout(REFRESH_DURATION_MS)
+    assert urls == []
+    page.evaluate(set_hidden, False)
+    expect(details.locator(".content.stale")).to_have_count(0)
 
 
 def test_stopped_chain_looks_stale_until_it_resumes(devnet: Devnet, page: Page) -> None:

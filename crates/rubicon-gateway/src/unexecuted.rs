@@ -6,7 +6,7 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
-use rubicon_client::proto::{PaymentResult, Reason};
+use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_ledger::SignedPayment;
 use rubicon_types::Hash;
 
@@ -19,6 +19,8 @@ struct Entry {
     bytes: Bytes,
     /// The submissions that were not refused for their signature.
     copy_count: u64,
+    /// The reason if the last of those submissions was refused.
+    refusal: Option<Reason>,
 }
 
 /// Two generations of encoded payments by id. A full `current` one replaces `previous`.
@@ -39,7 +41,10 @@ impl UnexecutedPayments {
         let Some(entry) = self.current.get_mut(id).or(self.previous.get_mut(id)) else {
             return;
         };
-        entry.copy_count -= u64::from(result.reason() == Reason::BadSignature);
+        match result.reason() {
+            Reason::BadSignature => entry.copy_count -= 1,
+            reason => entry.refusal = (result.status() == PaymentStatus::Refused).then_some(reason),
+        }
         if result.status().is_executed() || entry.copy_count == 0 {
             self.remove_entry(id);
         }
@@ -47,6 +52,10 @@ impl UnexecutedPayments {
 
     pub fn get_payment(&self, id: &Hash) -> Option<Bytes> {
         Some(self.get_entry(id)?.bytes.clone())
+    }
+
+    pub fn get_refusal(&self, id: &Hash) -> Option<Reason> {
+        self.get_entry(id)?.refusal
     }
 
     fn get_entry(&self, id: &Hash) -> Option<&Entry> {
@@ -58,6 +67,7 @@ impl UnexecutedPayments {
             // A slice of the request would keep the connection's whole buffer allocated.
             bytes: Bytes::copy_from_slice(bytes),
             copy_count: 0,
+            refusal: None,
         });
         entry.copy_count += 1;
         if self.current_byte_count >= MAX_GENERATION_BYTES {
@@ -79,8 +89,6 @@ impl UnexecutedPayments {
 
 #[cfg(test)]
 mod tests {
-    use rubicon_client::proto::PaymentStatus;
-
     use super::*;
 
     const QUARTER_GENERATION: &[u8] = &[0; MAX_GENERATION_BYTES / 4];

@@ -151,6 +151,9 @@ pub(super) struct StatusJson {
     /// submitted to this gateway outside a stream.
     #[serde(skip_serializing_if = "Option::is_none")]
     payment: Option<PaymentJson>,
+    /// With the status `unknown`: the reason for which its last submission to this gateway was refused.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    last_refusal: Option<String>,
 }
 
 /// Returns what is known about a payment now
@@ -174,7 +177,10 @@ pub(super) async fn get_status(
     let result = client.get_status_with_evidence(&locator).await?;
     let payment = submitted
         .or_else(|| decode_payment(decode::<Evidence>(&result.evidence).ok()?.payment.into()));
+    let refusal = gateway.0.unexecuted.lock().get_refusal(&id);
     Ok(Json(StatusJson {
+        last_refusal: (refusal.filter(|_| result.status() == PaymentStatus::Unknown))
+            .map(|reason| reason.to_name()),
         result: match &payment {
             Some(payment) => ResultJson::new(&result, &payment.action()),
             None => ResultJson::from(&result),

@@ -4,7 +4,7 @@ import { createEntryTable, describeForwarding, describeKeySet, describeState } f
 import { createElement, createFieldList, createHeading, createLine, createLink, createLinkRow } from "./elements.js";
 import { formatAmount, formatCount, formatTime } from "./formats.js";
 import { fetchCurrency, fetchJson, ignoreError } from "./requests.js";
-import { getStatus } from "./status.js";
+import { fetchHistory, getStatus } from "./status.js";
 
 const PAGE_LENGTH = 20;
 
@@ -36,7 +36,7 @@ async function loadBalance(address, signal) {
 
 /** @param {string} address @param {string} cursor @param {AbortSignal} signal */
 async function loadStatement(address, cursor, signal) {
-  const request = fetchJson(`v1/accounts/${address}/statement?newest_first=true&limit=${PAGE_LENGTH}&cursor=${cursor}`, signal);
+  const request = fetchHistory(`v1/accounts/${address}/statement?newest_first=true&limit=${PAGE_LENGTH}&cursor=${cursor}`, signal);
   /** @type {[Statement | undefined, Currency | null]} */
   const [page, currency] = await Promise.all([cursor ? request : request.catch(ignoreError("invalid_request")), fetchCurrency(signal)]);
   // The balance section reports an invalid address.

@@ -35,7 +35,7 @@ interface Statement {
 interface Trace { entries: Entry[]; is_complete: boolean }
 interface PaymentStatus extends BlockId {
   status: string; message: string; reason?: string; is_debited: boolean | null; is_credit_unproved?: boolean;
-  bounced_transfers?: number[]; fee?: string; superseding_id?: string; payment?: Payment;
+  bounced_transfers?: number[]; fee?: string; superseding_id?: string; last_refusal?: string; payment?: Payment;
 }
 interface Account extends StateBlock {
   exists: boolean; balance: string; is_closed: boolean; forwarding?: Forwarding; key_set?: KeySet;

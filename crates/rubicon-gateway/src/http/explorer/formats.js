@@ -28,4 +28,4 @@ export function formatAmount(amount, currency) {
 
 /** Shows the characters that could hide or reorder text as escape sequences. @param {string} text */
 export const escapeInvisible = (text) =>
-  text.replace(/[\p{Cc}\p{Bidi_Control}\p{Zl}\p{Zp}\u00ad\u200b\u2060\ufeff]/gu, (character) => `\\u{${character.charCodeAt(0).toString(16)}}`);
+  text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);

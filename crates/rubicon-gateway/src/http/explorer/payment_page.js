@@ -5,8 +5,9 @@ import {
   linkPayment, listTransfers,
 } from "./components.js";
 import { createElement, createFieldList, createHeading, createLine } from "./elements.js";
-import { formatAmount, formatTime } from "./formats.js";
-import { fetchCurrency, fetchJson, ignoreError } from "./requests.js";
+import { formatAmount, formatName, formatTime } from "./formats.js";
+import { fetchCurrency, fetchJson, ignoreError, RequestError } from "./requests.js";
+import { fetchHistory } from "./status.js";
 
 /** @type {Record<string, string>} */
 const LABELS_BY_ACTION = {
@@ -21,7 +22,8 @@ const LABELS_BY_ACTION = {
 const CLASS_NAMES_BY_STATUS = { settled: "success", bounced: "failure", failed: "failure", expired: "failure", superseded: "failure" };
 
 /** @param {PaymentStatus} result */
-function explainStatus({ status, message, reason, payment }) {
+function explainStatus({ status, message, reason, payment, last_refusal }) {
+  if (last_refusal && !reason) return `its last submission to this gateway was refused (${formatName(last_refusal)}). Another copy can still execute until it expires`;
   if (status === "expired") return "no block executed it before its expiry, and none can now";
   if (status === "unknown" && payment && !reason) return "it was submitted to this gateway, but no final block has executed it. It can still execute until it expires";
   return message;
@@ -37,6 +39,10 @@ function describeResult(result) {
     ];
   }
   const className = result.is_credit_unproved ? "warning" : (CLASS_NAMES_BY_STATUS[result.status] ?? "warning");
+  const [bouncedCount, transferCount] = [result.bounced_transfers?.length ?? 0, result.payment?.transfers?.length ?? 0];
+  if (bouncedCount > 0 && bouncedCount < transferCount) {
+    return [createLine("warning", "partly bounced", `: ${bouncedCount} of ${transferCount} transfers returned to the sender, and the others are settled.`)];
+  }
   return [createLine(className, result.status, `: ${explainStatus(result)}.`, result.is_debited === false ? " This payment moved no amount." : "")];
 }
 
@@ -70,17 +76,25 @@ function describePayment(result, payment, currency) {
   });
 }
 
-/** @param {string} id @param {AbortSignal} signal */
-async function loadResult(id, signal) {
+/** Rises as a payment's outcome becomes known. @param {PaymentStatus} result */
+const rankResult = ({ status, is_debited }) => (is_debited === null ? 0 : status === "debited" ? 1 : 2);
+
+/** @param {string} id @param {{rank: number}} shown The rank of the result on the page. @param {AbortSignal} signal */
+async function loadResult(id, shown, signal) {
   /** @type {[PaymentStatus, Currency | null]} */
   const [result, currency] = await Promise.all([fetchJson(`v1/payments/${id}`, signal), fetchCurrency(signal)]);
+  // Missing evidence does not undo a result. A recovery does, and its status has no reason.
+  if (rankResult(result) < shown.rank && (result.reason || result.status === "pruned")) {
+    throw new RequestError(result.reason ? "unavailable" : "pruned");
+  }
+  shown.rank = rankResult(result);
   return [...describeResult(result), result.payment ? describePayment(result, result.payment, currency) : ""];
 }
 
 /** @param {string} id @param {AbortSignal} signal */
 async function loadTrace(id, signal) {
   /** @type {[Trace | undefined, Currency | null]} */
-  const [trace, currency] = await Promise.all([fetchJson(`v1/payments/${id}/trace`, signal).catch(ignoreError("not_found")), fetchCurrency(signal)]);
+  const [trace, currency] = await Promise.all([fetchHistory(`v1/payments/${id}/trace`, signal).catch(ignoreError("not_found")), fetchCurrency(signal)]);
   if (!trace) return [];
   return [
     createHeading("Messages"),
@@ -90,10 +104,13 @@ async function loadTrace(id, signal) {
 }
 
 /** @param {string} id @returns {Page} */
-export const createPaymentPage = (id) => ({
-  title: `Payment ${id}`,
-  sections: [
-    { subject: "The result", load: (signal) => loadResult(id, signal) },
-    { subject: "History", load: (signal) => loadTrace(id, signal) },
-  ],
-});
+export function createPaymentPage(id) {
+  const shown = { rank: 0 };
+  return {
+    title: `Payment ${id}`,
+    sections: [
+      { subject: "The result", load: (signal) => loadResult(id, shown, signal) },
+      { subject: "History", load: (signal) => loadTrace(id, signal) },
+    ],
+  };
+}

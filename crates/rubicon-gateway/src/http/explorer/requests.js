@@ -52,3 +52,8 @@ export const fetchCurrency = async (signal) => (await fetchParameters(signal)).m
 
 /** @param {number} durationMs @returns {Promise<void>} */
 export const sleep = (durationMs) => new Promise((resolve) => setTimeout(resolve, durationMs));
+
+/** All tabs share the browser's connections to the gateway, so a hidden one does not poll. */
+export async function waitUntilVisible() {
+  while (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+}

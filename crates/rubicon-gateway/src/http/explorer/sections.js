@@ -2,7 +2,7 @@
 
 import { createElement, createLine, updateChildren } from "./elements.js";
 import { formatTime } from "./formats.js";
-import { RequestError, sleep } from "./requests.js";
+import { RequestError, sleep, waitUntilVisible } from "./requests.js";
 
 const REFRESH_INTERVAL_MS = 1800;
 /** A section whose update takes longer is marked as stale. */
@@ -41,6 +41,8 @@ async function refreshSection({ subject, load }, notice, content, signal) {
       showProblem(`${subject} is unavailable`, error instanceof RequestError ? error.message : "the response cannot be displayed");
     }
     await sleep(REFRESH_INTERVAL_MS);
+    if (document.hidden) content.classList.add("stale");
+    await waitUntilVisible();
   }
 }
 

@@ -2,7 +2,7 @@
 
 import { getElement, updateChildren } from "./elements.js";
 import { formatCount } from "./formats.js";
-import { fetchJson, sleep } from "./requests.js";
+import { fetchJson, RequestError, sleep, waitUntilVisible } from "./requests.js";
 
 export const STATUS_INTERVAL_MS = 1200;
 export const STATUS_TIMEOUT_MS = 4000;
@@ -13,6 +13,14 @@ let latestStatus = fetchStatus();
 
 /** Returns the result of the last poll: `undefined` if it failed. */
 export const getStatus = () => latestStatus;
+
+/** Like `fetchJson`, but fails at once while no indexer is reachable. The request would occupy one of the browser's six
+ * connections to the gateway for 10 s. @param {string} path @param {AbortSignal} signal */
+export async function fetchHistory(path, signal) {
+  const indexers = (await getStatus())?.indexers ?? [];
+  if (indexers.length > 0 && indexers.every(({ state }) => state === "unreachable")) throw new RequestError("unavailable");
+  return fetchJson(path, signal);
+}
 
 /** Returns a class name and a text. @param {ChainStatus | undefined} status */
 function describeHealth(status) {
@@ -49,6 +57,7 @@ export async function pollStatus() {
     if (status && status.chain_id !== chainId) location.reload();
     showHeader(status);
     await sleep(STATUS_INTERVAL_MS);
+    await waitUntilVisible();
     latestStatus = Promise.resolve(await fetchStatus());
   }
 }
