@@ -30,8 +30,8 @@ struct Entry {
     serial: u64,
     is_retained: bool,
     is_chained: bool,
-    /// Whether it was last sent behind a chained payment.
-    has_predecessor: bool,
+    /// The sequence number of the chained payment that it was last sent behind.
+    predecessor: Option<u64>,
 }
 
 impl Entry {
@@ -110,7 +110,7 @@ impl SendQueue {
             serial: self.next_serial,
             is_retained,
             is_chained: false,
-            has_predecessor: false,
+            predecessor: None,
         };
         self.next_serial += 1;
         if is_retained {
@@ -167,8 +167,8 @@ impl SendQueue {
             && let Some(mut entry) = self.take_sendable()
         {
             let predecessor = self.predecessors.find_sequence(self.get_key(&entry));
-            entry.has_predecessor = predecessor.is_some();
-            if entry.has_predecessor {
+            entry.predecessor = predecessor;
+            if predecessor.is_some() {
                 self.chain_entry(&mut entry);
             }
             let Submission {
@@ -226,15 +226,13 @@ impl SendQueue {
         let is_transient = match reason {
             // The pending payment soon supersedes this one, or frees its number.
             Reason::SequencePending => true,
-            // Once its predecessors have their results, only a payment with `allow_gaps` can pass.
-            Reason::SequenceGap => {
-                entry.has_predecessor
-                    && (self
-                        .predecessors
-                        .find_sequence(self.get_key(entry))
-                        .is_some()
-                        || decode_payment().is_ok_and(|payment| payment.allow_gaps()))
-            }
+            // Once its predecessors have their results, only a payment with `allow_gaps` can pass,
+            // and only if the caller's own bound is lower than the one that it was sent with.
+            Reason::SequenceGap => entry.predecessor.is_some_and(|sequence| {
+                (self.predecessors.find_sequence(self.get_key(entry))).is_some()
+                    || (entry.submission.min_next_sequence <= sequence
+                        && decode_payment().is_ok_and(|payment| payment.allow_gaps()))
+            }),
             Reason::DestinationCongested | Reason::Overloaded | Reason::Expiring => {
                 entry.is_retained
             }
@@ -442,6 +440,25 @@ mod tests {
         take_sequences(&mut queue);
         let tags = [0, 1, 2].map(|index| refuse_payment(&mut queue, index, Reason::SequenceGap));
         assert_eq!(tags, [5, 6, 7].map(Some));
+    }
+
+    #[test]
+    fn payments_behind_the_callers_own_bound_are_refused_at_once() {
+        let mut queue = SendQueue::default();
+        for sequence in 5..8 {
+            let submission = Submission {
+                min_next_sequence: sequence,
+                ..create_submission(1, sequence)
+            };
+            queue.push_submission(submission, true);
+        }
+        take_sequences(&mut queue);
+        assert_eq!(
+            refuse_payment(&mut queue, 0, Reason::LifetimeTooLong),
+            Some(5)
+        );
+        let tags = [1, 2].map(|index| refuse_payment(&mut queue, index, Reason::SequenceGap));
+        assert_eq!(tags, [6, 7].map(Some));
     }
 
     #[test]
