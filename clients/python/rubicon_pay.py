@@ -46,6 +46,8 @@ MAX_PREPARED_EXPIRIES = 4096
 DEFAULT_MAX_FEE_FACTOR = 2
 # Bech32m in Python costs more than the signature.
 ADDRESS_CACHE_SIZE = 1024
+FIELD_PRIME = 2**255 - 19
+CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME)
 
 
 class ApiError(Exception):
@@ -236,6 +238,31 @@ def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
     content = bytes([0, len(action)])
     content += b"".join(struct.pack("<32sQ", decode_address(to), amount) for to, amount in action)
     return content, {"transfers": [{"to": to, "amount": str(amount)} for to, amount in action]}
+
+
+@functools.lru_cache(ADDRESS_CACHE_SIZE)
+def _check_public_key(address: str) -> None:
+    """Raise ValueError unless `address` is a point of the curve, or a fee pool."""
+    encoding = decode_address(address)
+    y = int.from_bytes(encoding, "little") % 2**255
+    # x^2 = (y^2 - 1) / (d y^2 + 1) has a solution if the product of the two is a square.
+    is_point = pow((y * y - 1) * (CURVE_D * y * y + 1), FIELD_PRIME // 2, FIELD_PRIME) <= 1
+    if not is_point and encode_address(encoding) != get_fee_pool(encoding[0]):
+        raise ValueError(f"{address} is no public key, so nobody could ever sign for it")
+
+
+def _check_action(action: Action) -> None:
+    """Raise if `action` cannot be encoded, or would strand money."""
+    _encode_action(action)
+    match action:
+        case Mint(to) | SetForwarding(to) if action != SetForwarding(to, 0):
+            _check_public_key(to)
+        case SetKeys(keys):
+            for address in keys:
+                _check_public_key(address)
+        case [*transfers]:
+            for address, _ in transfers:
+                _check_public_key(address)
 
 
 def _decode_action(body: JsonObject) -> Action:
@@ -657,7 +684,7 @@ class Client:
         # An invalid pair must fail the call before any payment is sent.
         actions = [[(to, amount)] for to, amount in transfers]
         for action in actions:
-            _encode_action(action)
+            _check_action(action)
         return _BatchPayer(
             f"{self.url}/v1/payments",
             self._get_allocator(get_address(key)),
@@ -674,6 +701,7 @@ class Client:
         max_fee: int | None = None,
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
+        _check_action(action)
         allocator = self._get_allocator(account)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         while True:
@@ -706,6 +734,7 @@ class Client:
 
         The default reference is random, so that two equal actions are two payments.
         """
+        _check_action(action)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         state = self._fetch_sender_state(account, deadline)
         allocator = _SequenceAllocator(lambda _: state)

@@ -188,3 +188,12 @@ def test_equal_prepared_actions_have_different_ids(gateway: MockGateway, referen
     client, action = gateway.create_client(), [(ADDRESS, 5)]
     bodies = [client.prepare_action(ADDRESS, [ADDRESS], action, reference) for _ in range(2)]
     assert bodies[0]["id"] != bodies[1]["id"]
+
+
+def test_address_that_is_no_public_key_is_refused(gateway: MockGateway) -> None:
+    client, address = gateway.create_client(), rubicon_pay.encode_address(bytes([2]) + bytes(31))
+    with pytest.raises(ValueError, match="no public key"):
+        client.send_payment(KEY, address, 1)
+    with pytest.raises(ValueError, match="no public key"):
+        client.send_payments(KEY, [(ADDRESS, 1), (address, 1)])
+    assert not gateway.paid_amounts

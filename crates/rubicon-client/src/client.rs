@@ -99,6 +99,12 @@ impl Client {
         Self::from_chain_info(futures::future::select_ok(attempts).await?.0)
     }
 
+    /// Fails if no client can connect to `url`, whatever answers there.
+    pub fn check_url(url: &str) -> Result<(), ClientError> {
+        // The form does not depend on the scheme, and `https` would load this machine's certificates.
+        Server::new(&url.replacen("https://", "http://", 1)).map(drop)
+    }
+
     /// Creates a direct client without contacting any server.
     pub fn from_chain_info(chain_info: ChainInfo) -> Result<Self, ClientError> {
         Self::build(chain_info, None)

@@ -34,10 +34,14 @@ impl Collators {
                 keys.len()
             )));
         }
-        let servers = (keys.into_iter().zip(&chain_info.collator_urls))
-            .map(|(key, url)| Server::new(url).map(|server| (key, Arc::new(server))));
+        // A joined collator's URL can be any text that a quorum approved.
+        let servers = (keys.into_iter().zip(&chain_info.collator_urls)).filter_map(|(key, url)| {
+            let server = Server::new(url)
+                .inspect_err(|error| tracing::warn!(%error, "a collator is unreachable"));
+            Some((key, Arc::new(server.ok()?)))
+        });
         Ok(Self {
-            described: servers.collect::<Result<_, _>>()?,
+            described: servers.collect(),
             joined: RwLock::default(),
         })
     }

@@ -83,6 +83,8 @@ impl Client {
         options: &PayOptions,
         mut on_signed: impl FnMut(&SignedPayment) -> Result<(), ClientError>,
     ) -> Result<SentPayment, ClientError> {
+        (action.check_public_keys())
+            .map_err(|error| ClientError::new(Code::InvalidArgument, error.to_string()))?;
         let signer: AccountSigner = signer.into();
         let deadline = tokio::time::Instant::now() + options.timeout;
         let reference = (options.reference.clone())

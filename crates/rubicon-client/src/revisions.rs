@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use rubicon_master::MasterState;
-use rubicon_types::{ConfigChange, EpochConfig, SignedConfigChange, encode};
+use rubicon_master::{FinalMasterBlock, MasterState};
+use rubicon_types::{ConfigChange, EpochConfig, SignedConfigChange, decode, encode};
 
 use crate::{Client, ClientError, Code, hedging::call_any, proto::SubmitConfigChangeRequest};
 
@@ -82,9 +82,22 @@ impl Client {
             }
             let state = states.receive_state().await;
             let Some(revision) = state.revisions.get_revision(change.revision) else {
+                if state.config.epoch > change.previous.epoch {
+                    let message = format!(
+                        "epoch {} started before the change became final, so it never will",
+                        state.config.epoch
+                    );
+                    return Err(ClientError::new(Code::InvalidArgument, message));
+                }
                 continue;
             };
-            if *revision != change.to_revision(revision.master_height) {
+            // A revision has neither the members nor the protocol version, so only the block identifies the change.
+            let Ok(response) = self.get_master_block(Some(revision.master_height)).await else {
+                continue;
+            };
+            let included: FinalMasterBlock =
+                decode(&response.block).map_err(ClientError::from_response)?;
+            if (included.block.config_change.as_ref()).is_none_or(|other| other.change != *change) {
                 let message = format!("another change became revision {}", change.revision);
                 return Err(ClientError::new(Code::InvalidArgument, message));
             }

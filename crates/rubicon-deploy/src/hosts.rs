@@ -51,6 +51,30 @@ pub struct Host {
 }
 
 impl Host {
+    pub(crate) fn check_fields(&self) -> Result<()> {
+        let is_valid_name = |text: &str| {
+            let is_allowed =
+                |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
+            !text.is_empty() && text.chars().all(is_allowed)
+        };
+        let (name, address) = (&self.name, self.get_address());
+        ensure!(
+            is_valid_name(name),
+            "host name {name:?} must consist of letters, digits, '-', '_' and '.'"
+        );
+        // An IPv6 address may be in brackets.
+        let is_ip_address = address.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        ensure!(
+            is_ip_address || is_valid_name(address),
+            "host {name}: address is {address:?}; expected a DNS name or an IP address, without a scheme or port"
+        );
+        ensure!(
+            self.first_port != Some(0),
+            "host {name}: first_port is 0; expected 1 to 65535"
+        );
+        Ok(())
+    }
+
     pub(crate) fn get_listen_ip(&self) -> IpAddr {
         let literal = self.get_address().parse().ok();
         self.listen_ip
@@ -243,28 +267,19 @@ impl HostList {
     }
 
     fn check_hosts(&self) -> Result<()> {
-        let is_valid_name = |text: &str| {
-            let is_allowed =
-                |character: char| character.is_ascii_alphanumeric() || "-_.".contains(character);
-            !text.is_empty() && text.chars().all(is_allowed)
-        };
         let mut names = BTreeSet::new();
         for host in &self.hosts {
-            let (name, address) = (&host.name, host.get_address());
+            host.check_fields()?;
             ensure!(
-                is_valid_name(name),
-                "host name {name:?} must consist of letters, digits, '-', '_' and '.'"
+                names.insert(&host.name),
+                "two hosts are named {}",
+                host.name
             );
-            ensure!(names.insert(name), "two hosts are named {name}");
-            // An IPv6 address may be in brackets.
-            let is_ip_address = address.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+        }
+        if let Some(ArchiveConfig::Directory(path)) = &self.archive {
             ensure!(
-                is_ip_address || is_valid_name(address),
-                "host {name}: address is {address:?}; expected a DNS name or an IP address, without a scheme or port"
-            );
-            ensure!(
-                host.first_port != Some(0),
-                "host {name}: first_port is 0; expected 1 to 65535"
+                path.is_absolute() || path.starts_with(".."),
+                "archive.directory is {path:?}, which is relative to each config.toml, so every process would have an archive of its own; expected an absolute path"
             );
         }
         Ok(())

@@ -61,6 +61,7 @@ struct NewProcess {
 impl Deployment {
     /// Creates the keys and configurations of a new host. Returns the path of its [`JoinRequest`].
     pub fn add_joining_host(&self, spec: &JoinSpec) -> Result<PathBuf> {
+        spec.host.check_fields()?;
         let host_path = self.get_host_path(&spec.host.name);
         ensure!(
             !host_path.exists(),

@@ -221,9 +221,14 @@ impl ChainSpec {
 
 /// Reads a TOML file with the limits that differ from the defaults.
 pub fn read_limits_file(path: &Path) -> Result<Limits> {
-    let mut limits = toml::Table::try_from(Limits::default())?;
-    limits.extend(files::read_toml::<toml::Table>(path)?);
-    limits
-        .try_into()
-        .with_context(|| format!("{} is invalid", path.display()))
+    let values: toml::Table = files::read_toml(path)?;
+    let mut table = toml::Table::try_from(Limits::default())?;
+    table.extend(values.clone());
+    let parse_limits = || {
+        let mut limits: Limits = table.try_into()?;
+        limits.fit_work_shares(|name| values.contains_key(name));
+        limits.check_queue_progress()?;
+        anyhow::Ok(limits)
+    };
+    parse_limits().with_context(|| format!("{} is invalid", path.display()))
 }

@@ -17,6 +17,7 @@ mod keys;
 mod opening;
 mod outcome;
 mod payment;
+mod public_keys;
 mod rules;
 mod test_accounts;
 mod trace;
@@ -39,6 +40,7 @@ pub use payment::{
     MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE, SignedPayment,
     decode_payments, encode_payments, verify_payments, verify_payments_with_library,
 };
+pub use public_keys::{InvalidPublicKey, check_public_key};
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};
 pub use test_accounts::{TestAccounts, TestSigner};

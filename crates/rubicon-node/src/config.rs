@@ -252,12 +252,21 @@ impl NodeSetup {
         let topology =
             chain_files::read_topology(&config.topology_file, &genesis).context("topology_file")?;
         let name = &config.name;
-        let (node_id, entry) = topology.find_named_node(name).with_context(|| {
-            match topology.nodes.iter().any(|entry| entry.name == *name) {
-                true => format!("name: {name} has left the chain"),
-                false => format!("name: the topology has no process {name:?}"),
-            }
-        })?;
+        // The chain does not know the names in `topology.json`, so a joined process can have one of them.
+        let public_key = rubicon_api::read_key_file(&config.key_file)
+            .ok()
+            .map(|key| key.public_key());
+        let own_node = topology.iter_all().find_map(|(id, entry, _)| {
+            (entry.name == *name && Some(entry.public_key) == public_key).then_some((id, entry))
+        });
+        let node = own_node.or_else(|| topology.find_named_node(name));
+        let (node_id, entry) =
+            node.with_context(
+                || match topology.nodes.iter().any(|entry| entry.name == *name) {
+                    true => format!("name: {name} has left the chain"),
+                    false => format!("name: the topology has no process {name:?}"),
+                },
+            )?;
         let topology_role = RoleKind::from(entry.role);
         ensure!(
             config.role == role && topology_role == role,

@@ -12,6 +12,9 @@ pub const CREDIT_WORK: u64 = 4;
 /// The size of a payment with one transfer, one signature, `max_fee` and the longest reference.
 const PLAIN_PAYMENT_BYTES: u64 = 229;
 
+/// The reader counts an empty segment as one message, and must pass several per block to catch up.
+const MIN_SCANNED_MESSAGES: u64 = 16;
+
 /// Limits on one shard block.
 ///
 /// A work unit is about 100 ns of one core, the time of one execution round. The planner checks a
@@ -65,12 +68,12 @@ impl Limits {
                 self.max_external_bytes,
                 PLAIN_PAYMENT_BYTES,
             ),
-            ("max_external_work", self.max_external_work, work),
             (
                 "max_block_work",
                 self.max_block_work,
                 work + self.get_min_inbound_work(),
             ),
+            ("max_external_work", self.max_external_work, work),
         ] {
             if value < minimum {
                 return Err(ConfigError(format!(
@@ -79,6 +82,62 @@ impl Limits {
             }
         }
         Ok(())
+    }
+
+    /// Fails if the limits can starve the inbound queue, or all of it but its open ranges. It applies
+    /// only to new limits, because a running chain may have any.
+    pub fn check_queue_progress(&self) -> Result<(), ConfigError> {
+        let fail = |name: &str, value: u64, bound: String| {
+            Err(ConfigError(format!(
+                "{name} is {value}; expected {bound}, so that credits are not starved"
+            )))
+        };
+        let describe_maximum = |work| {
+            format!(
+                "at most {work} with a max_block_work of {}",
+                self.max_block_work
+            )
+        };
+        let (max_external_work, max_reserved_work) = self.compute_share_bounds();
+        if self.max_external_work > max_external_work {
+            fail(
+                "max_external_work",
+                self.max_external_work,
+                describe_maximum(max_external_work),
+            )
+        } else if self.reserved_range_work > max_reserved_work {
+            fail(
+                "reserved_range_work",
+                self.reserved_range_work,
+                describe_maximum(max_reserved_work),
+            )
+        } else if self.max_scanned_messages < MIN_SCANNED_MESSAGES {
+            fail(
+                "max_scanned_messages",
+                self.max_scanned_messages,
+                format!("at least {MIN_SCANNED_MESSAGES}"),
+            )
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Lowers each share of `max_block_work` that is too large for it to its default fraction, unless
+    /// `is_explicit` holds for the share's name.
+    pub fn fit_work_shares(&mut self, is_explicit: impl Fn(&str) -> bool) {
+        let (max_external_work, max_reserved_work) = self.compute_share_bounds();
+        if self.max_external_work > max_external_work && !is_explicit("max_external_work") {
+            self.max_external_work = self.max_block_work / 2;
+        }
+        if self.reserved_range_work > max_reserved_work && !is_explicit("reserved_range_work") {
+            self.reserved_range_work = self.max_block_work / 4;
+        }
+    }
+
+    /// The highest workable `max_external_work` and `reserved_range_work`.
+    fn compute_share_bounds(&self) -> (u64, u64) {
+        let work = self.max_block_work;
+        (work - work.div_ceil(10), work / 2)
     }
 
     /// The lowest budget that an owner may give the inbound queue, so that it cannot stop the queue.

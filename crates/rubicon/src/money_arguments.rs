@@ -20,6 +20,15 @@ pub struct MoneyArguments {
 }
 
 impl MoneyArguments {
+    /// Fails if anyone, or nobody, can sign for the issuer or the fee account.
+    pub fn check_addresses(&self) -> anyhow::Result<()> {
+        for address in self.issuer.iter().chain(&self.fee_account) {
+            rubicon_ledger::check_recipient(address)?;
+            rubicon_ledger::check_public_key(address)?;
+        }
+        Ok(())
+    }
+
     /// The currency of `--currency` and `--decimals`.
     pub fn get_currency(&self) -> Option<Currency> {
         (self.currency.clone().zip(self.decimals))

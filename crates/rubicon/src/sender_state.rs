@@ -94,6 +94,7 @@ impl SenderState {
     /// Its signatures, its expiry and a gap before its sequence number are not checked.
     pub fn check_payment(&self, payment: &SignedPayment) -> Result<()> {
         payment.check_rules()?;
+        payment.action().check_public_keys()?;
         let version = self.config.protocol_version;
         ensure!(
             payment.is_supported_in(version),

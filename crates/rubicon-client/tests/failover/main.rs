@@ -10,6 +10,7 @@ mod pay_timeout;
 mod pruned_proofs;
 mod retired_keys;
 mod spare_indexers;
+mod unusable_servers;
 
 use std::{sync::Arc, time::Duration};
 

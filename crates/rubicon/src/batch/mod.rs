@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use rubicon_client::proto::PaymentStatus;
+use rubicon_client::{ClientError, proto::PaymentStatus};
 use rubicon_types::{Address, Currency, Hash, format_amount};
 use serde::Serialize;
 
@@ -150,12 +150,16 @@ impl Batch {
                 (*client.chain_id(), get_recovery_epoch(&client)),
             ))
         });
-        let chain = chain.inspect_err(|error| {
-            eprintln!(
-                "warning: amounts are shown in smallest units, their unit is unchecked, and the fee is unknown: {error:#}"
-            );
-        });
-        let (config, position) = chain.ok().unzip();
+        let chain = match chain {
+            Err(error) if error.downcast_ref().is_some_and(ClientError::is_retryable) => {
+                eprintln!(
+                    "warning: amounts are shown in smallest units, their unit is unchecked, and the fee is unknown: {error:#}"
+                );
+                None
+            }
+            outcome => Some(outcome?),
+        };
+        let (config, position) = chain.unzip();
         let (chain_id, recovery_epoch) = position.unzip();
         let identity = self.compute_identity(chain_id, sender);
         let mut state = JournalState::read(

@@ -9,7 +9,6 @@ use rubicon_deploy::{
     ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, OutputOptions, create_deployment,
     read_limits_file,
 };
-use rubicon_ledger::check_recipient;
 use rubicon_types::{EpochConfig, VoteScheme};
 
 use crate::{
@@ -230,12 +229,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
             .map(|row| (row.recipient, row.amount))
             .collect();
     }
-    (arguments
-        .money
-        .issuer
-        .iter()
-        .chain(&arguments.money.fee_account))
-    .try_for_each(check_recipient)?;
+    arguments.money.check_addresses()?;
     if let Some(address) = arguments.money.issuer {
         spec.set_issuer(address);
     }

@@ -54,6 +54,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             amount: arguments.api.parse_amount(&arguments.amount)?,
         }]),
     };
+    content.action.check_public_keys()?;
     let print_signed = |chain_id: &Hash, content: &PaymentContent| {
         print_json(&PaymentJson::new(
             chain_id,

@@ -4,11 +4,12 @@ use std::{fs, path::PathBuf};
 
 use anstream::eprintln;
 use anyhow::Context;
-use rubicon_client::{Claim, Proof, Verifier};
+use rubicon_client::{Claim, Proof, Verifier, proto::PaymentStatus};
 use rubicon_types::{Currency, Genesis, format_amount};
 
 use crate::{
     checkpoint_file::CheckpointArguments,
+    client_arguments::ChainArguments,
     output::{OutputArguments, format_time},
     send_arguments::format_action,
 };
@@ -21,6 +22,8 @@ pub struct Arguments {
     /// The chain's genesis.json, from a source that you trust
     #[arg(long, value_name = "FILE")]
     genesis: PathBuf,
+    #[command(flatten)]
+    chain: ChainArguments,
     #[command(flatten)]
     checkpoint: CheckpointArguments,
     #[command(flatten)]
@@ -36,6 +39,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.checkpoint.apply_checkpoint(&verifier)?;
     let verify_file = || {
         let mut proof: Proof = serde_json::from_slice(&fs::read(&arguments.proof_file)?)?;
+        arguments.chain.check_chain(&proof.chain_id)?;
         proof.claim = verifier.verify_proof(&proof)?;
         anyhow::Ok(proof)
     };
@@ -119,7 +123,26 @@ fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
             if *is_credit_unproved {
                 text += "  the credit's outcome is unproved: under protocol version 1, it may have bounced\n";
             }
+            if *status == PaymentStatus::Debited.to_name() {
+                text +=
+                    "  the credits are unproved, and may have bounced; ask for a newer receipt\n";
+            }
             text
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn debited_receipt_says_that_its_credits_may_have_bounced() {
+        let text = include_str!("../../../rubicon-client/tests/proofs_v2/bounced.json");
+        let mut proof: serde_json::Value = serde_json::from_str(text).unwrap();
+        proof["claim"]["status"] = "debited".into();
+        proof["claim"]["bounced_transfers"] = serde_json::json!([]);
+        let report = format_proof(&serde_json::from_value(proof).unwrap(), None);
+        assert!(report.contains("may have bounced"), "{report}");
     }
 }

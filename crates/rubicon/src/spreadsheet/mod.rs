@@ -13,7 +13,7 @@ use std::{cell::LazyCell, path::Path};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
-use rubicon_ledger::{MAX_REFERENCE_BYTES, check_recipient};
+use rubicon_ledger::{MAX_REFERENCE_BYTES, check_public_key, check_recipient};
 use rubicon_types::{Address, Hash};
 
 use self::{
@@ -79,8 +79,8 @@ pub struct Sheet {
     pub rows: Vec<Row>,
     /// Covers the text that `rows` omits: titles, the header and the other columns.
     pub notes_hash: Hash,
-    /// Why the file may mean other rows than `rows`. It must then be refused, unless a journal shows
-    /// that payments for exactly `rows` are already signed.
+    /// Why the file may mean other rows than `rows`, or strand money. It must then be refused, unless a
+    /// journal shows that payments for exactly `rows` are already signed.
     pub ambiguity: Option<anyhow::Error>,
 }
 
@@ -166,6 +166,11 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
     let ambiguity = check_encoding(&all_records)
         .and_then(|()| check_amount_columns(&column_names, &columns, schema))
         .and_then(|()| check_cell_boundaries(records, delimiter, &columns, get_currency))
+        .and_then(|()| {
+            rows.iter().try_for_each(|row| {
+                check_public_key(&row.recipient).with_context(|| format!("row {}", row.number))
+            })
+        })
         .and_then(|()| check_units(headings, records, &columns, get_currency));
     Ok(Sheet {
         column_names,

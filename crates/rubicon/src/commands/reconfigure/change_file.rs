@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
+use rubicon_client::Client;
 use rubicon_deploy::files;
 use rubicon_ledger::check_recipient;
 use rubicon_types::{Approval, ConfigChange, EpochStart, Hash, SecretKey, SignedConfigChange};
@@ -63,7 +64,12 @@ pub fn validate_change(change: &ConfigChange) -> Result<()> {
         .next
         .limits
         .check_payment_fits(change.next.execution_rounds)?;
-    Ok(change.validate()?)
+    change.validate()?;
+    if change.next.limits != change.previous.limits {
+        change.next.limits.check_queue_progress()?;
+    }
+    let mut urls = (change.processes.iter()).filter_map(|process| process.api_url.as_deref());
+    Ok(urls.try_for_each(Client::check_url)?)
 }
 
 pub fn combine_changes(paths: &[PathBuf]) -> Result<ChangeFile> {

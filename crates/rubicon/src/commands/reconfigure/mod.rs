@@ -217,8 +217,19 @@ async fn propose_change(
             pending.epoch
         );
         println!("this change cancels the pending epoch {}", pending.epoch);
+    } else {
+        ensure!(
+            !values.cancel_pending,
+            "no change of members is pending, and epoch {} is in force; see `rubicon reconfigure members`",
+            state.config.epoch
+        );
     }
     let mut change = client.create_config_change().await?;
+    ensure!(
+        (change.previous.epoch, change.revision)
+            == (state.config.epoch, state.revisions.count() + 1),
+        "the chain's configuration has just changed; run the command again"
+    );
     apply_values(&mut change, values, client.genesis())?;
     values.members.apply_flags(&mut change, client.chain_id())?;
     let mut seed_shares = Vec::new();
@@ -255,6 +266,11 @@ fn apply_values(
     let mut limits = list_fields(&change.next.limits)?;
     limits.extend((values.limits.iter()).map(|(name, value)| (name.clone(), (*value).into())));
     change.next.limits = serde_json::from_value(limits.into()).context("invalid --limit")?;
+    let is_explicit = |name: &str| values.limits.iter().any(|(other, _)| other == name);
+    if is_explicit("max_block_work") {
+        change.next.limits.fit_work_shares(is_explicit);
+    }
+    values.money.check_addresses()?;
     change.next.fee = values.fee.unwrap_or(change.next.fee);
     let next = &mut change.next;
     next.free_account_count = values.free_account_count.unwrap_or(next.free_account_count);

@@ -4,12 +4,13 @@ use std::time::Duration;
 
 use anstream::println;
 use anyhow::{Context, Result, ensure};
-use rubicon_client::Client;
+use rubicon_client::{Client, MasterState};
 use rubicon_types::{ConfigChange, SignedConfigChange};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 /// For the inclusion in a master block, and again for the adoption by every shard.
 const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+const FALLBACK_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct WaitArguments {
@@ -69,11 +70,27 @@ async fn wait_for_epoch(
         change.revision
     );
     println!("epoch {epoch} has started");
-    let release =
-        client.wait_for_state_condition(|later| later.retain_from_master_height() > state.height);
-    timeout(STEP_TIMEOUT, release).await.with_context(|| {
-        format!("a shard still reads messages of the previous epoch after {STEP_TIMEOUT:?}; members that leave exit once none does. See `rubicon status`")
-    })?;
+    timeout(STEP_TIMEOUT, wait_for_release(client, state.height)).await.with_context(|| {
+        format!("after {STEP_TIMEOUT:?}, no reachable server shows that every shard has read the messages of the previous epoch; members that leave exit once all have. See `rubicon status`")
+    })??;
     println!("epoch {epoch} is in force in every shard; members that left can be switched off");
     Ok(())
+}
+
+/// Waits until no shard needs a master block up to `master_height`. The server of `client` may be a
+/// collator that exits at exactly that state, so the new epoch's collators are asked too after a delay.
+async fn wait_for_release(client: &Client, master_height: u64) -> Result<()> {
+    let is_released = |state: &MasterState| state.retain_from_master_height() > master_height;
+    let ask_collators = async {
+        sleep(FALLBACK_DELAY).await;
+        let direct = Client::from_chain_info(client.describe_chain())?;
+        (direct.verifier().finality())
+            .add_epoch_starts(&client.verifier().finality().list_epoch_starts())?;
+        direct.wait_for_state_condition(is_released).await;
+        Ok(())
+    };
+    tokio::select! {
+        _ = client.wait_for_state_condition(is_released) => Ok(()),
+        outcome = ask_collators => outcome,
+    }
 }

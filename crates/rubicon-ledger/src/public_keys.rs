@@ -1,0 +1,37 @@
+//! Finds addresses for which no signature can verify. A client checks them before it signs; the
+//! chain accepts them.
+
+use curve25519_dalek::edwards::CompressedEdwardsY;
+use rubicon_types::{Address, ShardId};
+
+use crate::{Action, fee_pool::is_fee_pool};
+
+/// An address encodes no point of the curve.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("address {0} is no public key, so nobody could ever sign for it")]
+pub struct InvalidPublicKey(pub Address);
+
+/// Fails unless `address` is a public key or a fee pool.
+pub fn check_public_key(address: &Address) -> Result<(), InvalidPublicKey> {
+    let is_valid = is_fee_pool(address, ShardId(address.0[0]))
+        || CompressedEdwardsY(address.0).decompress().is_some();
+    is_valid.then_some(()).ok_or(InvalidPublicKey(*address))
+}
+
+impl Action {
+    /// Applies [`check_public_key`] to each address that would receive or control money.
+    pub fn check_public_keys(&self) -> Result<(), InvalidPublicKey> {
+        match self {
+            Self::Transfers(recipients) => {
+                (recipients.iter()).try_for_each(|recipient| check_public_key(&recipient.address))
+            }
+            Self::Mint(recipient) => check_public_key(&recipient.address),
+            Self::SetForwarding {
+                target,
+                share_basis_points: 1..,
+            } => check_public_key(target),
+            Self::SetKeys(key_set) => key_set.keys.iter().try_for_each(check_public_key),
+            Self::SetForwarding { .. } | Self::Close | Self::Burn(_) => Ok(()),
+        }
+    }
+}
