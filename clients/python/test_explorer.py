@@ -27,13 +27,13 @@ LAPTOP: ViewportSize = {"width": 1280, "height": 800}
 HEALTHY = "● All shards are producing blocks"
 # Longer than the explorer's intervals between two updates.
 REFRESH_DURATION_MS = 2500
-pytestmark = pytest.mark.skipif(not CHROMIUM, reason="chromium is not installed")
 expect.set_options(timeout=40_000)
 
 
 @pytest.fixture
 def page(devnet: Devnet) -> Iterator[Page]:
     """Yield the explorer of a healthy chain, on a phone's screen in a time zone other than UTC."""
+    assert CHROMIUM, "these tests need chromium on the PATH"
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=CHROMIUM)
         page = browser.new_page(viewport=PHONE, timezone_id="Asia/Kolkata")

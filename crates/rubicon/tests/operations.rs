@@ -140,9 +140,10 @@ fn process_reports_a_full_disk_and_resumes_when_there_is_space() {
         ]);
         unshare
     };
-    if !(create_mounting_command("/mnt", "true").status()).is_ok_and(|status| status.success()) {
-        return eprintln!("skipped: this system does not allow mount namespaces");
-    }
+    assert!(
+        (create_mounting_command("/mnt", "true").status()).is_ok_and(|status| status.success()),
+        "this test needs `unshare` and permission to create user and mount namespaces"
+    );
     let temporary = create_chain();
     let data_directory = "chain/nodes/collator-0/data";
     let mut command = create_mounting_command(data_directory, "\"$0\" host chain --name local");
