@@ -11,6 +11,7 @@ use std::{
 use anyhow::Result;
 use futures::future::BoxFuture;
 use rubicon_listener::Acceptor;
+use rubicon_store::StoreError;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -157,8 +158,16 @@ pub(crate) async fn run_service(
 
 /// A background write may report its error only after the disk has space again.
 fn is_storage_full(error: &anyhow::Error) -> bool {
-    (error.chain().filter_map(|cause| cause.downcast_ref()))
-        .any(|error: &io::Error| error.kind() == io::ErrorKind::StorageFull)
+    error.chain().any(|cause| {
+        let io_error = match cause.downcast_ref() {
+            Some(StoreError::Io { cause, .. }) => Some(&**cause),
+            _ => cause.downcast_ref::<io::Error>(),
+        };
+        matches!(
+            io_error.map(io::Error::kind),
+            Some(io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+        )
+    })
 }
 
 /// Replaces this process with a new run of the same command. It returns only if that fails.
@@ -228,6 +237,25 @@ mod tests {
         let wrap_error = |errno: Errno| anyhow::Error::new(io::Error::from(errno)).context("flush");
         assert!(is_storage_full(&wrap_error(Errno::NOSPC)));
         assert!(!is_storage_full(&wrap_error(Errno::IO)));
+    }
+
+    #[test]
+    fn full_disk_is_recognized_in_a_store_error() {
+        for (errno, expected) in [
+            (Errno::NOSPC, true),
+            (Errno::DQUOT, true),
+            (Errno::IO, false),
+        ] {
+            let error = anyhow::Error::new(StoreError::Io {
+                operation: "create",
+                file_name: "log".into(),
+                cause: Arc::new(errno.into()),
+            });
+            assert_eq!(
+                is_storage_full(&error.context("the store failed")),
+                expected
+            );
+        }
     }
 
     /// The test runs itself as a child process, which counts its restarts in a file's length.

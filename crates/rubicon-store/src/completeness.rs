@@ -25,7 +25,7 @@ use crate::{
     error::IoContext,
     file_name::{FileName, Marker, MarkerKind},
     record::SegmentId,
-    recovery::Recovery,
+    recovery::{Recovery, report_damage},
     store::StoreState,
 };
 
@@ -168,6 +168,42 @@ pub(crate) async fn poll_confirmations(shared: Weak<StoreState>, runtime: Runtim
     }
 }
 
+/// Adds the damage at the two ends of the log, which only the markers and the length file show.
+pub(crate) fn add_missing_ends(disk: &dyn Disk, recovery: &mut Recovery) -> Result<()> {
+    let origins = (recovery.markers.iter()).filter(|marker| marker.kind == MarkerKind::Origin);
+    let marked_segments = BTreeSet::from_iter(origins.map(|marker| marker.segment));
+    let (Some(&first_marked), Some(&last_marked)) =
+        (marked_segments.first(), marked_segments.last())
+    else {
+        return Ok(());
+    };
+    let marked_end = last_marked.saturating_add(1);
+    let last = recovery.segments.values().next_back();
+    let first_number = recovery.segments.keys().next().copied();
+    let missing_ranges = [
+        first_marked..first_number.unwrap_or(marked_end),
+        last.map_or(marked_end, |last| last.id.number + 1)..marked_end,
+    ];
+    let missing_ranges = missing_ranges.into_iter().filter(|range| !range.is_empty());
+    let mut damage = Vec::from_iter(missing_ranges.map(Damage::MissingSegments));
+    if let Some(last) = last {
+        let prefix = format!("{LENGTH_FILE_PREFIX}{}.", last.id.number);
+        let parse_length = |name: &String| name.strip_prefix(&prefix)?.parse::<u64>().ok();
+        let recorded_bytes = list_length_files(disk)?
+            .iter()
+            .filter_map(parse_length)
+            .max();
+        let offsets = last.length_bytes..recorded_bytes.unwrap_or(0);
+        damage.extend((!offsets.is_empty()).then_some(Damage::InvalidBytes {
+            segment: last.id.number,
+            offsets,
+        }));
+    }
+    damage.iter().for_each(report_damage);
+    recovery.damage.extend(damage);
+    Ok(())
+}
+
 /// Durably records any loss that `recovery` shows, and then renews the markers.
 pub(crate) fn record_loss(
     disk: &dyn Disk,
@@ -215,10 +251,15 @@ pub(crate) fn mark_segment(disk: &dyn Disk, id: SegmentId) -> Result<()> {
     create_marker(disk, compute_origin_marker(disk, id)?)
 }
 
-/// Removes the markers of the segments up to `last_segment`.
-pub(crate) fn remove_markers(shared: &StoreState, last_segment: u64) -> Result<()> {
+/// Removes the markers of `kind` of the segments up to `last_segment`.
+pub(crate) fn remove_markers(
+    shared: &StoreState,
+    kind: MarkerKind,
+    last_segment: u64,
+) -> Result<()> {
     for name in FileName::list(&*shared.disk)? {
-        if matches!(name, FileName::Marker(marker) if marker.segment <= last_segment) {
+        if matches!(name, FileName::Marker(marker) if marker.kind == kind && marker.segment <= last_segment)
+        {
             shared.remove_file(&name.to_string())?;
         }
     }
@@ -258,6 +299,9 @@ pub(crate) fn record_length(disk: &dyn Disk) -> Result<()> {
     let Some(FileName::Segment(id)) = last_segment else {
         return Ok(());
     };
+    // A shorter segment counts as damaged from now on.
+    let name = id.to_file_name();
+    (disk.open_file(&name).and_then(|file| file.sync())).with_context("sync", &name)?;
     for name in list_length_files(disk)? {
         disk.remove_file(&name).with_context("remove", &name)?;
     }
@@ -308,10 +352,10 @@ fn create_marker(disk: &dyn Disk, marker: Marker) -> Result<()> {
     create_empty_file(disk, &FileName::Marker(marker).to_string())
 }
 
-fn create_empty_file(disk: &dyn Disk, name: &str) -> Result<()> {
+pub(crate) fn create_empty_file(disk: &dyn Disk, name: &str) -> Result<()> {
     (disk.create_file(name).map(drop)).with_context("create", name)
 }
 
-fn sync_directory(disk: &dyn Disk) -> Result<()> {
+pub(crate) fn sync_directory(disk: &dyn Disk) -> Result<()> {
     (disk.sync_directory()).with_context("sync", "the store directory")
 }

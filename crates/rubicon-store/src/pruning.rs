@@ -7,7 +7,10 @@ use rubicon_runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
 use crate::{
-    Result, Store, completeness::remove_markers, error::IoContext, recovery::Segment,
+    Result, Store,
+    completeness::{remove_markers, sync_directory},
+    file_name::MarkerKind,
+    recovery::Segment,
     store::StoreState,
 };
 
@@ -299,15 +302,13 @@ pub(crate) async fn run_deleter(shared: Arc<StoreState>, runtime: Runtime) {
     }
 }
 
-/// Syncs each deletion, so that a crash cannot leave a gap between segments.
+/// Syncs each step, so that a crash leaves neither a gap between segments nor an origin marker without its segment.
 fn delete_segment(shared: &StoreState, segment: Segment) -> Result<()> {
-    let name = segment.id.to_file_name();
-    shared.remove_file(&name)?;
-    remove_markers(shared, segment.id.number)?;
-    shared
-        .disk
-        .sync_directory()
-        .with_context("sync the directory of", &name)?;
+    remove_markers(shared, MarkerKind::Origin, segment.id.number)?;
+    sync_directory(&*shared.disk)?;
+    shared.remove_file(&segment.id.to_file_name())?;
+    remove_markers(shared, MarkerKind::Damage, segment.id.number)?;
+    sync_directory(&*shared.disk)?;
     metrics::counter!("rubicon_store_pruned_bytes_total").increment(segment.length_bytes);
     Ok(())
 }

@@ -94,11 +94,13 @@ pub(crate) fn recover_store(disk: &dyn Disk, chain_id: Hash) -> Result<Recovery>
             result => result?,
         }
     }
-    for damage in &recovery.damage {
-        tracing::error!(?damage, "log is damaged");
-        metrics::counter!("rubicon_store_damage_total").increment(1);
-    }
+    recovery.damage.iter().for_each(report_damage);
     Ok(recovery)
+}
+
+pub(crate) fn report_damage(damage: &Damage) {
+    tracing::error!(?damage, "log is damaged");
+    metrics::counter!("rubicon_store_damage_total").increment(1);
 }
 
 impl Recovery {

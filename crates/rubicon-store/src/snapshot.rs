@@ -36,6 +36,10 @@ impl Store {
             let _guard = guard;
             shared.queue.lock().check_writable()?;
             let result = write_snapshot_file(shared, shard, height, write_payload);
+            if result.is_err() {
+                // The next start may wait for this space before it opens the store.
+                let _ = shared.remove_file(&FileName::PartialSnapshot.to_string());
+            }
             result.map_err(|error| shared.fail(error))?
         };
         self.shared.run_io(write).await

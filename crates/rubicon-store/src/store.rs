@@ -11,13 +11,16 @@ use tokio::sync::{Notify, oneshot, watch};
 
 use crate::{
     Damage, Disk, DiskFile, Location, MAX_RECORD_BYTES, Pruner, RecordKey, Result, StoreError,
-    completeness::{Completeness, poll_confirmations, record_length, record_loss},
+    completeness::{
+        Completeness, add_missing_ends, poll_confirmations, record_length, record_loss,
+    },
     error::IoContext,
     file_name::FileName,
     pruning::{Pruning, run_deleter},
     queue::{DISCARDED_OFFSET, WriteQueue},
     record::{HEADER_BYTES, SegmentId},
     recovery::{Recovery, evict_last_segment, recover_store},
+    retirement::complete_retirement,
     writer::{SegmentWriter, run_writer},
 };
 
@@ -101,8 +104,10 @@ impl Store {
         chain_id: Hash,
         config: StoreConfig,
     ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
+        complete_retirement(&*disk)?;
         evict_last_segment(&*disk)?;
         let mut recovery = recover_store(&*disk, chain_id)?;
+        add_missing_ends(&*disk, &mut recovery)?;
         record_loss(&*disk, &recovery, &config)?;
         if recovery.has_partial_snapshot {
             let name = FileName::PartialSnapshot.to_string();

@@ -103,3 +103,34 @@ fn records_inside_a_damaged_payload_are_not_recovered() {
         assert_eq!(open_store(&runtime, &disk).unwrap().1, expected);
     });
 }
+
+#[test]
+fn loss_at_either_end_of_the_log_is_reported_once() {
+    for (is_last, kept_bytes) in [(true, Some(64)), (true, None), (false, None)] {
+        run_simulated(6, async |runtime| {
+            let (disk, _) = create_log(&runtime, 30).await;
+            let reopen_store = async || {
+                let (store, _) = open_store(&runtime, &disk).unwrap();
+                let result = (store.list_damage().len(), store.is_incomplete());
+                store.mark_complete().await.unwrap();
+                store.close().await.unwrap();
+                disk.crash();
+                result
+            };
+            reopen_store().await;
+            let names = list_segment_files(&disk);
+            let name = &names[usize::from(is_last) * (names.len() - 1)];
+            match kept_bytes {
+                Some(length) => disk.open_file(name).unwrap().truncate(length).unwrap(),
+                None => disk.remove_file(name).unwrap(),
+            }
+            for expected in [(1, true), (0, false)] {
+                assert_eq!(
+                    reopen_store().await,
+                    expected,
+                    "{name}, kept_bytes {kept_bytes:?}"
+                );
+            }
+        });
+    }
+}

@@ -9,4 +9,5 @@ mod format;
 mod known_issues;
 mod log;
 mod pruning;
+mod retirement;
 mod snapshot;

@@ -83,3 +83,18 @@ fn only_a_disk_error_in_a_snapshot_fails_the_store() {
         assert!(!names.iter().any(|name| name.starts_with("snapshot")));
     });
 }
+
+#[test]
+fn snapshot_that_fills_the_disk_frees_its_space() {
+    run_simulated(1, async |runtime| {
+        let (disk, _) = create_log(&runtime, 1).await;
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        let used_bytes = disk.get_used_bytes();
+        disk.set_capacity_bytes(Some(1 << 20));
+        let result = store.write_snapshot(3, 1, |writer| {
+            (0..2048).try_for_each(|_| writer.write_all(&[0; 1024]))
+        });
+        result.await.unwrap_err();
+        assert_eq!(disk.get_used_bytes(), used_bytes);
+    });
+}
