@@ -4,15 +4,13 @@
 //! member of the genesis has left. It exists only once the members have changed.
 
 use std::{
-    fs::File,
+    fs::{self, File},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
 use rubicon_types::{Genesis, Hash, Membership, Topology};
 use serde::{Deserialize, Serialize};
-
-use crate::files;
 
 /// The file's name.
 pub const MEMBERS_FILE: &str = "members.json";
@@ -24,6 +22,28 @@ struct Contents {
     format_version: u32,
     chain_id: Hash,
     membership: Membership,
+    /// Release 0.5.0 wrote none.
+    checksum: Option<Hash>,
+}
+
+impl Contents {
+    fn compute_checksum(&self) -> Result<Hash> {
+        let fields = (self.format_version, self.chain_id, &self.membership);
+        Ok(Hash::of(&serde_json::to_vec(&fields)?))
+    }
+
+    fn decode(bytes: &[u8]) -> Result<Self> {
+        let text = str::from_utf8(bytes)?.trim_start_matches('\u{feff}');
+        let contents: Self = serde_json::from_str(text)?;
+        let expected = contents.compute_checksum()?;
+        ensure!(
+            contents
+                .checksum
+                .is_none_or(|checksum| checksum == expected),
+            "checksum does not match the other fields"
+        );
+        Ok(contents)
+    }
 }
 
 /// The `members.json` of one deployment directory, which its processes share.
@@ -48,17 +68,23 @@ impl MembersFile {
         self.topology_file.with_file_name(MEMBERS_FILE)
     }
 
-    /// Returns the file's membership, if the file exists.
+    /// Returns the file's membership. A damaged file counts as absent, because its members would outrank those in the log.
     pub fn read_membership(&self) -> Result<Option<Membership>> {
         let path = self.get_path();
         if !path.exists() {
             return Ok(None);
         }
-        let Contents {
+        let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let log_damage = |error: &anyhow::Error| tracing::warn!(path = %path.display(), %error, "ignored a damaged file");
+        let Ok(Contents {
             format_version,
             chain_id,
             membership,
-        } = files::read_json(&path)?;
+            ..
+        }) = Contents::decode(&bytes).inspect_err(log_damage)
+        else {
+            return Ok(None);
+        };
         ensure!(
             (format_version, chain_id) == (FORMAT_VERSION, self.chain_id),
             "{} has format_version {format_version} and chain_id {chain_id}; expected {FORMAT_VERSION} and {}",
@@ -85,11 +111,13 @@ impl MembersFile {
         if !membership.supersedes(stored.as_ref().unwrap_or(&self.genesis_membership)) {
             return Ok(());
         }
-        let contents = Contents {
+        let mut contents = Contents {
             format_version: FORMAT_VERSION,
             chain_id: self.chain_id,
             membership: membership.clone(),
+            checksum: None,
         };
+        contents.checksum = Some(contents.compute_checksum()?);
         let (path, text) = (self.get_path(), serde_json::to_string_pretty(&contents)?);
         rubicon_api::write_atomically(&path, |writer| writeln!(writer, "{text}"))
             .with_context(|| format!("cannot write {}", path.display()))
@@ -108,6 +136,49 @@ impl MembersFile {
     pub(crate) fn save_topology(&self, topology: &Topology) {
         if let Some(membership) = topology.get_membership() {
             self.save_membership(membership);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::EpochConfig;
+
+    use super::*;
+
+    #[test]
+    fn flipped_bit_never_gives_other_members_or_an_error() {
+        let directory = tempfile::tempdir().unwrap();
+        let file = MembersFile {
+            topology_file: directory.path().join("topology.json"),
+            chain_id: Hash::ZERO,
+            genesis_membership: Membership::new(&EpochConfig::new(1)),
+        };
+        let expected = Membership {
+            epoch: 2,
+            master_height: 30,
+            previous: Some(file.genesis_membership.current.clone()),
+            ..file.genesis_membership.clone()
+        };
+        file.write_membership(&expected).unwrap();
+        let original = fs::read(file.get_path()).unwrap();
+        for offset in 0..original.len() {
+            let mut bytes = original.clone();
+            bytes[offset] ^= 1 << (offset % 8);
+            fs::write(file.get_path(), bytes).unwrap();
+            let actual = file.read_membership().unwrap();
+            assert!(
+                actual.is_none_or(|actual| actual == expected),
+                "offset {offset}"
+            );
+        }
+
+        // Release 0.5.0 wrote no checksum.
+        let mut contents: serde_json::Map<_, _> = serde_json::from_slice(&original).unwrap();
+        contents.remove("checksum");
+        for bytes in [original, serde_json::to_vec(&contents).unwrap()] {
+            fs::write(file.get_path(), bytes).unwrap();
+            assert_eq!(file.read_membership().unwrap().as_ref(), Some(&expected));
         }
     }
 }
