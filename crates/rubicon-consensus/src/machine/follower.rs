@@ -76,7 +76,7 @@ impl Follower {
             }
             Ok(LeaderMessage::Finalization(finalization)) => {
                 if let Some(block) = self.attach_finalization(finalization)
-                    && block.block.height == context.get_height() + 1
+                    && block.block.height > context.get_height()
                 {
                     self.start_verification(context, Channel::Leader, origin, Arc::new(block));
                 }

@@ -266,6 +266,27 @@ fn collator_takes_a_block_and_its_finalization_only_from_the_leader() {
 }
 
 #[test]
+fn collator_that_missed_a_block_requests_it_from_the_leader() {
+    let mut fixture = Fixture::new(Process::Collator, 4);
+    let (leader, blocks) = (
+        fixture.get_term_leader(0),
+        fixture.create_blocks(2, START_MS),
+    );
+    fixture.take_update_requests();
+    let finalization = Finality::decode(&blocks[1].block.proof)
+        .unwrap()
+        .finalization;
+    let proposal = LeaderMessage::Proposal(Arc::new(blocks[1].block.block.clone()));
+    for message in [proposal, LeaderMessage::Finalization(finalization)] {
+        fixture.receive_message(Channel::Leader, leader, &message);
+    }
+    let request = fixture.take_update_requests().pop().unwrap();
+    assert_eq!((request.provider, request.height), (leader, 0));
+    fixture.answer_update(request, &blocks);
+    assert_eq!(fixture.get_state().height, 2);
+}
+
+#[test]
 fn update_ends_at_its_first_invalid_block() {
     let mut fixture = start_follower();
     let mut blocks = fixture.create_blocks(3, START_MS);
