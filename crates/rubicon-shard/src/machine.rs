@@ -48,6 +48,8 @@ pub struct ShardMachine<B> {
     early_proposals: BTreeMap<NodeId, Proposal>,
     voted_height: u64,
     has_new_events: bool,
+    /// The time of the first event.
+    started_at_ms: MonotonicMs,
     /// See [`Event::CatchUpChanged`].
     is_catching_up: bool,
 }
@@ -109,6 +111,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             early_proposals: BTreeMap::new(),
             voted_height: 0,
             has_new_events: false,
+            started_at_ms: MonotonicMs::MAX,
             is_catching_up: false,
         };
         (machine.builder).start_sync_job(&mut machine.context, Action::LoadState);
@@ -119,6 +122,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     /// together cause one build job.
     pub fn handle_event(&mut self, now: Now, event: Event<B>) {
         (self.context.now, self.has_new_events) = (now, true);
+        self.started_at_ms = self.started_at_ms.min(now.monotonic_ms);
         match event {
             Event::Timeout => {}
             Event::CatchUpChanged(is_catching_up) => self.is_catching_up = is_catching_up,
@@ -431,7 +435,11 @@ impl<B: BatchSummary> ShardMachine<B> {
                     last_block_age_ms,
                     "term started"
                 );
-                self.role = Role::Owner(Box::new(Owner::new(term)));
+                // The chain clock may have been set since the start.
+                let uptime_ms = context.now.monotonic_ms - self.started_at_ms;
+                let start_tick_ms =
+                    context.now.chain_ms.saturating_sub(uptime_ms) / TICK_MS * TICK_MS;
+                self.role = Role::Owner(Box::new(Owner::new(term, start_tick_ms)));
             }
             _ => {}
         }

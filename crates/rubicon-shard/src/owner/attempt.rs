@@ -12,7 +12,10 @@ use crate::{
     proposal::Proposal,
 };
 
+/// Another block is final at the height of the attempt, or of its ancestor.
 pub(super) const LOST_RACE_REASON: &str = "lost_race";
+/// The epoch has ended without the attempt's ancestor.
+pub(super) const EPOCH_END_REASON: &str = "epoch_ended";
 /// Without a quorum, the proposal goes again, directly, to those who have not voted.
 const RESEND_INTERVAL_MS: u64 = 250;
 /// Allows for the acknowledgements, which verifiers send 400 ms after the tick.
@@ -128,9 +131,10 @@ impl<B> Attempt<B> {
             term,
             ..
         } = self.proposal;
-        let outcome = match self.is_submitted && reason != LOST_RACE_REASON {
-            true => "undecided",
-            false => "abandoned",
+        // Verifiers vote for a sealed proposal even if its header is never submitted.
+        let outcome = match reason {
+            LOST_RACE_REASON | EPOCH_END_REASON => "abandoned",
+            _ => "undecided",
         };
         count_attempt(outcome, reason);
         tracing::warn!(shard = shard.0, height, term, outcome, reason, "attempt");

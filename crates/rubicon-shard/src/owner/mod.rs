@@ -1,7 +1,7 @@
 //! One ownership term: fills a draft between ticks, seals it at the tick, and submits it.
 //!
 //! Every attempt is logged with `outcome` set to `produced` (certified and stored), `abandoned`
-//! (its externals return to the mempool), `undecided` (the same, but late votes can still make it
+//! (its externals return to the mempool), `undecided` (the same, but it may be or become
 //! final) or `aborted` (it could not be built).
 
 mod attempt;
@@ -14,7 +14,7 @@ use rubicon_master::{OVERLOAD_TIMEOUT_MS, OwnerEvent};
 use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 use self::{
-    attempt::{Attempt, LOST_RACE_REASON, count_attempt},
+    attempt::{Attempt, EPOCH_END_REASON, LOST_RACE_REASON, count_attempt},
     draft::Draft,
 };
 use crate::{
@@ -27,6 +27,8 @@ use crate::{
 /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
 const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
+/// After this many timeouts, the owner waits for a master block. Every replica keeps each attempt until its height is final.
+const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
@@ -40,17 +42,23 @@ pub(crate) struct Owner<B> {
     sealed_tick_ms: u64,
     /// The tick of the last `aborted` event, so that retries within a tick log once.
     aborted_tick_ms: u64,
+    /// The attempts that have timed out since the master chain reached `master_height`.
+    timeout_count: u32,
+    master_height: u64,
 }
 
 impl<B: BatchSummary> Owner<B> {
-    pub fn new(term: u64) -> Self {
+    /// An earlier run of the process may have sealed the ticks up to `sealed_tick_ms` in `term`.
+    pub fn new(term: u64, sealed_tick_ms: u64) -> Self {
         Self {
             term,
             certified_tick_ms: 0,
             attempts: VecDeque::new(),
             draft: None,
-            sealed_tick_ms: 0,
+            sealed_tick_ms,
             aborted_tick_ms: 0,
+            timeout_count: 0,
+            master_height: 0,
         }
     }
 
@@ -59,11 +67,17 @@ impl<B: BatchSummary> Owner<B> {
         self.attempts
             .iter_mut()
             .for_each(|attempt| attempt.advance(context));
+        if std::mem::replace(&mut self.master_height, context.master.height)
+            != context.master.height
+        {
+            self.timeout_count = 0;
+        }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
                 self.certified_tick_ms = last.proposal.chain_time_ms;
             } else if poll_certificate_timeout(context, last.proposal.chain_time_ms) {
                 self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
+                self.timeout_count += 1;
             }
         }
         self.open_draft(context, final_height);
@@ -83,7 +97,9 @@ impl<B: BatchSummary> Owner<B> {
         };
         let previous_ms = parent.chain_time_ms.max(self.sealed_tick_ms);
         let chain_time_ms = (previous_ms + 1).next_multiple_of(TICK_MS).max(tick_ms);
-        if self.attempts.len() < MAX_UNFINALIZED_BLOCKS {
+        if self.attempts.len() < MAX_UNFINALIZED_BLOCKS
+            && self.timeout_count < MAX_TIMEOUTS_PER_MASTER_BLOCK
+        {
             let create_draft = || Draft::new(self.term, parent, parent_hash, chain_time_ms);
             return self
                 .draft
@@ -168,7 +184,7 @@ impl<B: BatchSummary> Owner<B> {
             (attempt.built.as_ref()).is_some_and(|(header, _)| context.is_lapsed(header))
         };
         if let Some(index) = self.attempts.iter().position(is_lapsed) {
-            self.abandon_from(context, index + 1, "epoch_ended");
+            self.abandon_from(context, index + 1, EPOCH_END_REASON);
             self.attempts[index].restart(context);
         }
     }
@@ -188,7 +204,15 @@ impl<B: BatchSummary> Owner<B> {
                 .is_some_and(|(_, hash)| *hash == tip.hash)
         };
         let Some(mut attempt) = self.attempts.pop_front_if(is_final) else {
-            return self.abandon_from(context, 0, LOST_RACE_REASON);
+            let has_lost = (self.attempts.front()).is_some_and(|oldest| {
+                oldest.built.is_some() && oldest.proposal.height == tip.height
+            });
+            let reason = if has_lost {
+                LOST_RACE_REASON
+            } else {
+                "state_replaced"
+            };
+            return self.abandon_from(context, 0, reason);
         };
         attempt.record_certification(context, context.now.chain_ms);
         self.certified_tick_ms = self.certified_tick_ms.max(attempt.proposal.chain_time_ms);

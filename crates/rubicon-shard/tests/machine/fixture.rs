@@ -92,6 +92,11 @@ pub struct Replica {
 impl Replica {
     /// A synced replica of a chain with two shards, each final at height 1 in master block 1.
     pub fn start(local_id: NodeId) -> Self {
+        Self::start_at(local_id, 0)
+    }
+
+    /// Like [`Self::start`], for a process that starts `elapsed_ms` after [`START_MS`].
+    pub fn start_at(local_id: NodeId, elapsed_ms: u64) -> Self {
         let key = SecretKey::from_seed(&[1; 32]);
         let assignment = ShardAssignment {
             collators: vec![0, 1],
@@ -123,7 +128,7 @@ impl Replica {
             sent_proposal: None,
             block_space: None,
             inbound: InboundView::default(),
-            elapsed_ms: 0,
+            elapsed_ms,
         };
         replica.handle_event(Event::StateReplaced(Some(create_tip(1))));
         replica.finalize_in_master(&[0, 1], 1);

@@ -3,7 +3,7 @@
 mod builds;
 mod epochs;
 mod fixture;
-mod known_issues;
+mod outcomes;
 mod owner;
 mod standby;
 mod sync;

@@ -217,3 +217,14 @@ fn block_is_kept_for_six_ticks_while_many_shards_are_late_and_the_master_chain_r
         );
     }
 }
+
+#[test]
+fn restarted_owner_does_not_seal_the_tick_in_which_it_started() {
+    let mut replica = Replica::start_at(OWNER, TICK_MS + 100);
+    replica.advance_to(TICK_MS + FLUSH_OFFSETS_MS[0]);
+    let space = replica.block_space.unwrap();
+    assert_eq!(
+        (space.chain_time_ms, space.is_last_flush),
+        (START_MS + 2 * TICK_MS, false)
+    );
+}

@@ -1,10 +1,10 @@
-//! Expected failures for the README's known issues.
+//! The outcome that an owner reports for an attempt.
 
 use std::cell::RefCell;
 
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, Recorder, SharedString, Unit};
-use rubicon_shard::Event;
-use rubicon_types::TICK_MS;
+use rubicon_shard::{Event, FinalTip};
+use rubicon_types::{Hash, TICK_MS};
 
 use crate::{
     fixture::{OWNER, Replica, create_tip},
@@ -39,8 +39,8 @@ impl Recorder for OutcomeRecorder {
     }
 }
 
-/// Lets an owner build block 2, which `finalize_block` then makes final.
-fn assert_final_block_is_not_abandoned(finalize_block: impl FnOnce(&mut Replica)) {
+/// Lets an owner build block 2, and returns the outcomes that it reports during `finalize_block`.
+fn record_outcomes(finalize_block: impl FnOnce(&mut Replica)) -> Vec<String> {
     let recorder = OutcomeRecorder::default();
     metrics::with_local_recorder(&recorder, || {
         let mut replica = Replica::start(OWNER);
@@ -50,16 +50,19 @@ fn assert_final_block_is_not_abandoned(finalize_block: impl FnOnce(&mut Replica)
         assert!(recorder.0.borrow().is_empty());
         finalize_block(&mut replica);
     });
-    let outcomes = recorder.0.into_inner();
+    recorder.0.into_inner()
+}
+
+fn assert_final_block_is_not_abandoned(finalize_block: impl FnOnce(&mut Replica)) {
+    let outcomes = record_outcomes(finalize_block);
     assert!(
         outcomes.iter().all(|outcome| outcome != "abandoned"),
         "a final block is reported as abandoned: {outcomes:?}"
     );
 }
 
-/// known-10: a leader can finalize a block from its tick votes, although the owner never submitted it.
+/// A leader can finalize a block from its tick votes, although the owner never submitted it.
 #[test]
-#[should_panic(expected = "a final block is reported as abandoned")]
 fn unsubmitted_final_block_is_not_reported_as_abandoned() {
     assert_final_block_is_not_abandoned(|replica| {
         assert!(
@@ -72,13 +75,24 @@ fn unsubmitted_final_block_is_not_reported_as_abandoned() {
     });
 }
 
-/// known-10: a snapshot above the owner's block counts as a lost race.
+/// A snapshot above the owner's block does not show which block won its height.
 #[test]
-#[should_panic(expected = "a final block is reported as abandoned")]
 fn final_block_below_a_snapshot_is_not_reported_as_abandoned() {
     assert_final_block_is_not_abandoned(|replica| {
         replica.finalize_in_master(&[0], 2);
         replica.finalize_in_master(&[0], 3);
         replica.handle_event(Event::StateReplaced(Some(create_tip(3))));
     });
+}
+
+#[test]
+fn block_that_loses_its_height_is_reported_as_abandoned() {
+    let outcomes = record_outcomes(|replica| {
+        let hash = Hash::ZERO;
+        replica.handle_event(Event::StateReplaced(Some(FinalTip {
+            hash,
+            ..create_tip(2)
+        })));
+    });
+    assert_eq!(outcomes, ["abandoned"]);
 }
