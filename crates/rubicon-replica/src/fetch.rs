@@ -3,21 +3,25 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use bytes::Bytes;
-use futures::FutureExt;
+use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
 use rubicon_engine::{Application, decode_record_header};
 use rubicon_runtime::Priority;
-use rubicon_shard::{FinalBlockId, FinalTip};
+use rubicon_shard::{FinalBlockId, FinalTip, MAX_CATCH_UP_BLOCKS};
 use rubicon_types::{Hash, NodeId};
 
 use crate::{
     batch::Batch,
-    blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, create_finality},
     chain::SharedChain,
     context::ShardContext,
     peers::HEDGE_DELAY,
     protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
     shard_log::MAX_UNWRITTEN_BYTES,
 };
+
+/// The blocks that all shards of a process download at once while they catch up, and their estimated messages.
+const MAX_DOWNLOAD_BLOCKS: u64 = 256;
+const MAX_DOWNLOAD_MESSAGES: u64 = 200_000;
 
 /// Fetches batches that `owner` has listed in a proposal.
 pub(crate) async fn fetch_batches<A: Application>(
@@ -38,15 +42,32 @@ pub(crate) async fn fetch_batches<A: Application>(
         .await
 }
 
-/// Fetches the hash, body and encoded batches of the final block at `height` from `peer`.
+/// Fetches the final block at `height` from one of `providers`, and logs it without decoding its batches.
+pub(crate) async fn download_final_block(
+    shard: &BlockStore<impl Application>,
+    providers: Vec<NodeId>,
+    height: u64,
+) -> Option<FinalBlockId> {
+    let fetch = |peer| fetch_encoded_block(shard, peer, height);
+    let (id, body, batches) = (shard.process.peers)
+        .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
+        .await?;
+    wait_for_disk(shard).await;
+    shard
+        .log
+        .store_encoded_block(height, id.hash, body, batches);
+    Some(id)
+}
+
+/// Fetches the id, body and encoded batches of the final block at `height` from `peer`.
 ///
 /// The record is verified against the master chain. The batches may name accounts that the local
 /// state lacks, so only [`apply_final_block`] verifies that they hold the block's externals.
-pub(crate) async fn fetch_encoded_block(
+async fn fetch_encoded_block(
     shard: &BlockStore<impl Application>,
     peer: NodeId,
     height: u64,
-) -> Option<(Hash, BlockBody, Vec<Bytes>)> {
+) -> Option<(FinalBlockId, BlockBody, Vec<Bytes>)> {
     let process = &shard.process;
     let request = Request::Block {
         shard: shard.id,
@@ -56,30 +77,84 @@ pub(crate) async fn fetch_encoded_block(
         master_height,
         body,
     } = process.peers.request_from(peer, &request).await?;
-    let header = shard.find_final_header(master_height, height).await?.header;
+    let certified = shard.find_final_header(master_height, height).await?;
     let record = Bytes::from(body.record.clone());
     let decode = move || decode_record_header(&record).ok();
     if process
         .runtime
         .compute(Priority::Background, decode)
         .await?
-        != header
+        != certified.header
         || body.batch_hashes.len() > MAX_BLOCK_BATCHES
     {
         return None;
     }
     let batches = (shard.collect_encoded_batches(&body.batch_hashes, peer)).await;
-    Some((header.hash(), body, batches.ok()?))
+    let id = FinalBlockId {
+        height,
+        hash: certified.header.hash(),
+        finality: create_finality(master_height, &certified, 0),
+    };
+    Some((id, body, batches.ok()?))
 }
 
-/// The shard's blocks above `final_height` in the first of `master_heights` that has any.
+/// The number of blocks above `final_height` to download at once, going by the size of the newest one.
+fn count_concurrent_downloads(shard: &ShardContext, final_height: u64) -> u64 {
+    let held_shards = shard
+        .process
+        .get_placement()
+        .map(|placement| placement.list_held_shards());
+    let shard_count = held_shards.unwrap_or_default().iter().count().max(1) as u64;
+    shard.read_master_entry(|entry| {
+        let header = &entry.header;
+        let message_count = u64::from(header.external_count) + u64::from(header.internal_count);
+        let block_count = MAX_DOWNLOAD_BLOCKS.min(MAX_DOWNLOAD_MESSAGES / message_count.max(1));
+        match header.height - final_height {
+            // A snapshot will replace the further blocks.
+            lag if lag > MAX_CATCH_UP_BLOCKS => 1,
+            lag => (block_count / shard_count).max(1).min(lag),
+        }
+    })
+}
+
+/// Downloads the blocks at `heights` concurrently, and returns those before the first failure.
+async fn download_final_blocks(
+    shard: &BlockStore<impl Application>,
+    heights: RangeInclusive<u64>,
+) -> Vec<FinalBlockId> {
+    let providers = (shard.process.peers).rank_providers(&shard.get_holders().block_providers);
+    let download = |height| download_final_block(shard, providers.clone(), height).boxed();
+    let (mut downloads, mut blocks) =
+        (FuturesOrdered::from_iter(heights.map(download)), Vec::new());
+    while let Some(Some(block)) = downloads.next().await {
+        blocks.push(block);
+    }
+    blocks
+}
+
+/// The shard's next blocks above `final_height`. One of `master_heights` lists the first.
 pub(crate) async fn list_final_blocks(
-    shard: &ShardContext,
+    shard: &BlockStore<impl Application>,
     final_height: u64,
     master_heights: RangeInclusive<u64>,
 ) -> Option<Vec<FinalBlockId>> {
     let (process, mut master_height) = (&shard.process, *master_heights.start());
+    let block_count = count_concurrent_downloads(shard, final_height);
+    let lacks_several_blocks = block_count > 1
+        && !shard.status.borrow().is_synced
+        && !shard.log.has_block_at(final_height + 2);
+    let mut may_download = master_heights.start() < master_heights.end();
     while master_heights.contains(&master_height) {
+        // A peer names each block's master block, whereas a search costs a round trip for each missing one.
+        if (lacks_several_blocks || !process.master.is_stored(master_height))
+            && std::mem::take(&mut may_download)
+        {
+            let blocks =
+                download_final_blocks(shard, final_height + 1..=final_height + block_count).await;
+            if !blocks.is_empty() {
+                return Some(blocks);
+            }
+        }
         let Some(master_block) = process
             .master
             .fetch_block(master_height, HISTORY_TIMEOUT)

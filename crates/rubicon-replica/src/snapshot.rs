@@ -22,10 +22,10 @@ use rubicon_types::{ByteReader, NodeId};
 use tokio::sync::Notify;
 
 use crate::{
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore},
+    blocks::BlockStore,
     chain::{Chain, SharedChain},
     context::ShardContext,
-    fetch::fetch_encoded_block,
+    fetch::download_final_block,
     protocol::{Request, SnapshotChunk},
 };
 
@@ -249,15 +249,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
-        let peers = &shard.process.peers;
-        let providers = snapshots.rank_providers();
-        let fetch = |peer| fetch_encoded_block(shard, peer, height);
-        if let Some((hash, body, batches)) = peers
-            .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
-            .await
-        {
-            shard.log.store_encoded_block(height, hash, body, batches);
-        }
+        download_final_block(shard, snapshots.rank_providers(), height).await;
         height += 1;
     }
 }

@@ -40,4 +40,4 @@ pub use event::{
 };
 pub use machine::{BatchUse, MachineStatus, ShardMachine};
 pub use proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, QueueAnnouncement};
-pub use sync::MAX_CURRENT_LAG_BLOCKS;
+pub use sync::{MAX_CATCH_UP_BLOCKS, MAX_CURRENT_LAG_BLOCKS};

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// Beyond this many blocks behind, a snapshot is cheaper than the blocks.
-const MAX_CATCH_UP_BLOCKS: u64 = 64;
+pub const MAX_CATCH_UP_BLOCKS: u64 = 64;
 /// Beyond this many blocks behind, a replica stops voting and answering until it has caught up.
 const MAX_SYNCED_LAG_BLOCKS: u64 = 8;
 /// A replica that keeps up lacks at most this many final blocks.
@@ -36,7 +36,7 @@ enum Request {
 pub(crate) struct Synchronizer {
     pub is_master_synced: bool,
     pub is_synced: bool,
-    /// The next final blocks, from one master block.
+    /// The next final blocks.
     blocks: VecDeque<FinalBlockId>,
     listed_at_ms: MonotonicMs,
     outstanding: Option<Request>,

@@ -376,7 +376,7 @@ fn archiver_that_missed_the_replacement_of_every_validator_learns_them_from_a_co
     });
 }
 
-fn set_latency(cluster: &Cluster, latency_ms: u64) {
+pub(crate) fn set_latency(cluster: &Cluster, latency_ms: u64) {
     cluster.fabric.set_conditions(LinkConditions {
         latency: Duration::from_millis(latency_ms),
         ..LinkConditions::default()

@@ -12,7 +12,8 @@ use rubicon_types::{Address, Hash, Limits, NodeId, TICK_MS};
 
 use crate::byzantine::decode_request;
 use crate::{
-    DESTINATION, SOURCE, create_hot_traffic, create_pruning_parameters, get_header, warm_up,
+    DESTINATION, SOURCE, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
+    epochs::set_latency, get_header, warm_up,
 };
 
 /// Runs until every node has pruned the start of its log, so that an empty disk needs a snapshot.
@@ -380,5 +381,83 @@ fn restarted_verifier_catches_up_at_eighty_percent_of_the_block_limit() {
             .map(|block| u64::from(block.block.header.external_count))
             .sum();
         assert!(payment_count >= blocks.len() as u64 * BLOCK_PAYMENT_COUNT * 3 / 4);
+    });
+}
+
+/// Starts the stopped `node`, and waits until `SOURCE` has a new block.
+async fn assert_shard_resumes(cluster: &Cluster, node: NodeId, timeout_ms: u64) {
+    let (height, started_at_ms) = (cluster.get_height(SOURCE), cluster.get_elapsed_ms());
+    cluster.start_node(node);
+    let has_resumed = || cluster.get_height(SOURCE) > height;
+    (cluster.wait_until("the shard resumes", 120_000, has_resumed)).await;
+    let elapsed_ms = cluster.get_elapsed_ms() - started_at_ms;
+    assert!(
+        elapsed_ms <= timeout_ms,
+        "the shard resumed after {elapsed_ms} ms"
+    );
+}
+
+#[test]
+fn verifier_that_lacks_55_blocks_catches_up_within_20_round_trips() {
+    for latency_ms in [100, 225] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let id = cluster.chain.list_verifiers(SOURCE)[0];
+            cluster.kill_node(id);
+            cluster.wait_for_blocks(50, 60_000).await;
+            set_latency(cluster, latency_ms);
+            cluster.wait_for_blocks(5, 20_000).await;
+            cluster.start_node(id);
+            let is_master_synced = || {
+                cluster
+                    .get_node(id)
+                    .is_some_and(|node| node.master.is_synced())
+            };
+            (cluster.wait_until("the master chain is synced", 10_000, is_master_synced)).await;
+            let status = cluster.get_replica(id, SOURCE).unwrap().watch_status();
+            (cluster.wait_until("the shard is synced", 40 * latency_ms, || {
+                status.borrow().is_synced
+            }))
+            .await;
+            assert_eq!(cluster.get_event_count("installed a snapshot"), 0);
+            set_latency(cluster, 1);
+        });
+    }
+}
+
+#[test]
+fn catch_up_does_not_search_the_master_blocks_of_an_earlier_outage() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(3, 10_000).await;
+        let collators = cluster.chain.list_collators(SOURCE);
+        collators.iter().for_each(|id| cluster.kill_node(*id));
+        cluster.sleep_ms(150_000).await;
+        cluster.start_node(collators[1]);
+        cluster.wait_for_blocks(5, 20_000).await;
+        cluster.kill_node(collators[1]);
+        set_latency(cluster, 30);
+        cluster.sleep_ms(2_000).await;
+        assert_shard_resumes(cluster, collators[0], 5_000).await;
+    });
+}
+
+#[test]
+fn logs_stop_growing_while_no_quorum_runs() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        verifiers[..2].iter().for_each(|id| cluster.kill_node(*id));
+        cluster.sleep_ms(15_000).await;
+        let get_log_bytes = || {
+            cluster
+                .get_node(cluster.get_owner(SOURCE))
+                .unwrap()
+                .store
+                .get_log_bytes()
+        };
+        let expected_bytes = get_log_bytes();
+        cluster.sleep_ms(30_000).await;
+        assert_eq!(get_log_bytes(), expected_bytes);
+        assert_shard_resumes(cluster, verifiers[0], 5_000).await;
     });
 }
