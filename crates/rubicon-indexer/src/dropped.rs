@@ -1,21 +1,18 @@
 //! Saves the payments that a recovery has dropped, since the index may be their last record.
 
 use std::{
+    collections::BTreeSet,
     fs,
-    io::Write,
+    io::{ErrorKind, Write},
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use rubicon_api::AtomicFile;
-use rubicon_types::SourceBlock;
+use rubicon_types::{Header, SourceBlock, StartReason};
 use serde_json::json;
 
-use crate::{
-    error::Result,
-    keys::{BlockPart, encode_block_prefix},
-    reader::{Order, Reader},
-    rows::{BlockEntry, BlockRow, PAGE_LENGTH, StoredPayment},
-};
+use crate::{History, database::Database, error::Result, reader::Reader, rows::StoredPayment};
 
 const EXTENSION: &str = "jsonl";
 
@@ -36,55 +33,78 @@ pub(crate) fn count_dropped_files(data_directory: &Path) -> usize {
         .count()
 }
 
+/// Durably writes the payments of the indexed blocks that a recovery has dropped to
+/// `dropped/epoch-E.jsonl`, and those of the blocks that the recovered chain has lost, which may
+/// be dropped too, to `dropped/epoch-E-uncompared.jsonl`.
+pub(crate) async fn save_dropped_payments(
+    database: &Arc<Database>,
+    history: &History,
+    data_directory: &Path,
+) -> Result<()> {
+    let (tip, verifier) = (database.get_tip(), history.verifier());
+    let tip_epoch = tip.get_summary().map_or(0, |summary| summary.epoch);
+    let recovery = (verifier.iter_starts_after(tip_epoch))
+        .find(|approved| approved.start.reason == StartReason::Recovery);
+    if recovery.is_none() && !database.is_dropped() {
+        return Ok(());
+    }
+    let epoch = recovery.map_or(tip_epoch + 1, |approved| approved.start.config.epoch);
+    // An epoch start need not list every abandoned block, so each is compared with the chain's.
+    let (mut dropped, mut uncompared, mut height) = (Vec::new(), Vec::new(), u64::MAX);
+    while let Some(block) =
+        (database.run_job(move |reader| reader.find_master_block(height))).await?
+    {
+        let summary = block.proven.summary;
+        height = summary.height;
+        let is_dropped = match verifier.is_dropped(&summary) {
+            true => Some(true),
+            false => {
+                (history.wait_for_master_block(height).await).map(|kept| kept.summary != summary)
+            }
+        };
+        if is_dropped == Some(false) {
+            break;
+        }
+        uncompared.extend(block.headers.into_iter().rev());
+        if is_dropped.is_some() {
+            dropped.append(&mut uncompared);
+        }
+    }
+    for (suffix, mut headers) in [("", dropped), ("-uncompared", uncompared)] {
+        let path = get_directory(data_directory).join(format!("epoch-{epoch}{suffix}.{EXTENSION}"));
+        headers.reverse();
+        (database.run_job(move |reader| reader.append_payments(&path, &headers))).await?;
+    }
+    Ok(())
+}
+
 impl Reader<'_> {
-    /// Durably writes the payments of the indexed blocks that the start of `epoch` has dropped to
-    /// `dropped/epoch-EPOCH.jsonl`, unless there are none.
-    pub fn save_dropped_payments(&mut self, data_directory: &Path, epoch: u32) -> Result<()> {
-        let path = get_directory(data_directory).join(format!("epoch-{epoch}.{EXTENSION}"));
-        let (mut writer, mut payment_count) = (AtomicFile::create(&path)?, 0);
-        for (block, row) in self.list_dropped_blocks(epoch)? {
-            let header = row.head.header;
-            for input_index in (0..header.external_count).step_by(PAGE_LENGTH as usize) {
-                let page = self.read_payment_page(block, input_index)?;
-                for payment in page.iter().filter(|row| row.outcome.consumes_sequence()) {
-                    let line = self.describe_payment(block, header.chain_time_ms, payment)?;
+    /// Adds the payments of the blocks with `headers` to the file at `path`, unless it has them.
+    fn append_payments(&mut self, path: &Path, headers: &[Header]) -> Result<()> {
+        let saved_text = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
+            result => String::from_utf8_lossy(&result?).into_owned(),
+        };
+        let saved_lines = BTreeSet::from_iter(saved_text.lines());
+        let (mut writer, mut payment_count) = (AtomicFile::create(path)?, 0);
+        writer.write_all(saved_text.as_bytes())?;
+        for header in headers {
+            let block = self.get_block(header.shard, header.height)?.id;
+            for payment in self.read_block_payments(header)? {
+                let line = self
+                    .describe_payment(block, header.chain_time_ms, &payment)?
+                    .to_string();
+                if payment.outcome.consumes_sequence() && !saved_lines.contains(&*line) {
                     writeln!(writer, "{line}")?;
                     payment_count += 1u64;
                 }
             }
         }
-        if payment_count == 0 {
-            return Ok(());
+        if payment_count > 0 {
+            writer.commit()?;
+            tracing::error!(payment_count, path = %path.display(), "a recovery has undone final payments");
         }
-        writer.commit()?;
-        tracing::error!(payment_count, path = %path.display(), "a recovery has undone final payments");
         Ok(())
-    }
-
-    /// In execution order.
-    fn list_dropped_blocks(&mut self, epoch: u32) -> Result<Vec<(SourceBlock, BlockRow)>> {
-        let verifier = &self.database.verifier;
-        let kept_height = (verifier.list_epoch_starts().into_iter())
-            .map(|approved| approved.start)
-            .filter(|start| start.config.epoch >= epoch)
-            .fold(self.tip.get_master_height(), |height, start| {
-                (height.min(start.parent_height))
-                    .saturating_sub(start.dropped_blocks.len() as u64 + 1)
-            });
-        let mut blocks = Vec::new();
-        for (&shard, tip) in &self.tip.shards {
-            let start = self.search_blocks(shard, |block| block.master_height > kept_height)?;
-            let (prefix, locations) = (encode_block_prefix(shard), start..tip.get_locations().end);
-            for entry in self.list_rows::<BlockEntry>(&prefix, locations, Order::OldestFirst) {
-                let block = self.get_block(shard, entry?.0.height())?.id;
-                let row: BlockRow = self.read_part(block, BlockPart::Header)?;
-                if verifier.is_dropped(&row.inclusion.summary) {
-                    blocks.push((block, row));
-                }
-            }
-        }
-        blocks.sort_by_key(|(block, _)| block.master_height);
-        Ok(blocks)
     }
 
     fn describe_payment(

@@ -67,7 +67,7 @@ pub(crate) async fn follow_chain(
             // A reconfiguration that excludes the tip is a fork, unless retired keys signed the tip.
             forks.observe_block(&block.0, &block.1)?;
             if forks.check_chain().is_ok() {
-                return Ok(Exit::Dropped);
+                return checkpoints.close().await.map(|()| Exit::Dropped);
             }
         }
         if prefetcher.epoch != history.verifier().latest_restart_epoch().number() {
@@ -79,6 +79,13 @@ pub(crate) async fn follow_chain(
         }
         if forks.check_chain().is_err() {
             return checkpoints.close().await.map(|()| Exit::Halted);
+        }
+        // A conflict that is no fork: a recovery has abandoned the tip without listing it.
+        if let Some((next, summary)) = next.as_ref().zip(tip.get_summary())
+            && next.loaded.master.summary.height == summary.height + 1
+            && next.loaded.master.summary.parent_hash != summary.hash()
+        {
+            return checkpoints.close().await.map(|()| Exit::Dropped);
         }
         let is_stalled = next.is_none();
         if let Some(next) = next {

@@ -108,7 +108,8 @@ fn decode_evidence(
     let (starts, evidence): (Vec<ApprovedEpochStart>, Vec<u8>) = decode(bytes)?;
     verifier.add_epoch_starts(&starts)?;
     let evidence = ForkEvidence::decode(&evidence)?;
-    match evidence.verify(verifier) {
+    // The detector ignores evidence that a recovery has resolved.
+    match evidence.verify(verifier) || evidence.is_resolved(verifier) {
         true => Ok(evidence),
         false => Err("it does not prove a fork of this chain".into()),
     }

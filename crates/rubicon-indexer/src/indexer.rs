@@ -21,7 +21,7 @@ use crate::{
     History, IndexerError,
     balances::{maintain_anchors, write_opening_anchors},
     database::Database,
-    dropped::count_dropped_files,
+    dropped::{count_dropped_files, save_dropped_payments},
     error::Result,
     follower::{Exit, follow_chain},
     fork::ForkGuard,
@@ -159,20 +159,23 @@ impl Indexer {
                 never = history.follow_members() => match never {},
                 reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
             };
-            match exit {
+            let reason = match exit {
                 Ok(Exit::Closed) => return Ok(()),
                 Ok(Exit::Halted) => tokio::select! {
                     () = &mut shutdown => return Ok(()),
-                    () = self.wait_for_recovery() => {}
+                    () = self.wait_for_recovery() => continue,
                 },
-                Ok(Exit::Dropped) => {
-                    self.save_dropped_payments(&database).await?;
-                    self.start_rebuild("a recovery dropped final blocks".to_owned())
-                        .await?
-                }
-                Err(IndexerError::Damaged(reason)) => self.start_rebuild(reason).await?,
+                Ok(Exit::Dropped) => "a recovery dropped final blocks".to_owned(),
+                Err(IndexerError::Damaged(reason)) => reason,
                 Err(error) => return Err(error),
+            };
+            tokio::select! {
+                biased;
+                result = self.save_dropped_payments(&database) => result?,
+                () = &mut shutdown => return Ok(()),
+                never = history.follow_members() => match never {},
             }
+            self.start_rebuild(reason).await?;
         }
         Ok(())
     }
@@ -207,12 +210,8 @@ impl Indexer {
     }
 
     async fn save_dropped_payments(&self, database: &Arc<Database>) -> Result<()> {
-        let directory = self.0.config.data_directory.clone();
-        let job = database.run_job(move |reader| {
-            let epoch = reader.tip.get_summary().map_or(0, |summary| summary.epoch);
-            reader.save_dropped_payments(&directory, epoch + 1)
-        });
-        match job.await {
+        match save_dropped_payments(database, &self.0.history, &self.0.config.data_directory).await
+        {
             Err(IndexerError::Damaged(reason)) => {
                 tracing::error!(
                     reason,

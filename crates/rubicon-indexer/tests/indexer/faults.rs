@@ -157,6 +157,18 @@ async fn fork_halts_the_indexer_across_restarts_until_a_recovery_drops_its_branc
     let error = read_amounts(&client, &cursor).await.unwrap_err();
     let point = error.resume_point.unwrap();
     assert_eq!((point.height, point.cursor), (0, Vec::new()));
+
+    // The resolved evidence does not prevent a start.
+    let copy = tempdir().unwrap();
+    let [source, target] = [&directory, &copy].map(|parent| parent.path().join("fork_evidence"));
+    std::fs::copy(source, target).unwrap();
+    running.stop().await;
+    let history = chain.cluster.create_history();
+    let starts = chain.cluster.replica.lock().unwrap().epoch_starts.clone();
+    history.verifier().add_epoch_starts(&starts).unwrap();
+    let indexer = Indexer::open(chain.cluster.create_config(copy.path()), history).unwrap();
+    let shutdown = wait_until(async || (indexer.get_master_height() == 4).then_some(()));
+    indexer.follow_chain(shutdown).await.unwrap();
 }
 
 #[tokio::test]
@@ -308,5 +320,38 @@ async fn clock_that_was_wrong_at_the_start_is_corrected() {
             () = wait_for_correction => {}
             never = running.indexer.correct_clock(&runtime) => match never {},
         }
+    }
+}
+
+#[tokio::test]
+async fn unlisted_abandoned_blocks_are_saved_and_replaced() {
+    // With 7 blocks, the block after the indexed tip is the recovery's parent.
+    for kept_count in [6, 7, 9] {
+        let (mut chain, mut kept) = (MockChain::start().await, MockChain::start().await);
+        for (branch, amounts) in [(&mut chain, [10, 11]), (&mut kept, [20, 21])] {
+            for amount in amounts {
+                branch.submit_payment(0, create_transfers(&[(1, amount)]));
+                branch.run_ticks(3);
+            }
+        }
+        kept.run_ticks(kept_count - 6);
+        let directory = tempdir().unwrap();
+        let create_config = || chain.cluster.create_config(directory.path());
+        chain
+            .cluster
+            .start_indexer(create_config())
+            .await
+            .stop()
+            .await;
+        recover_onto(&chain, &kept, Vec::new());
+        let (_running, client) = chain.cluster.connect_indexer(create_config()).await;
+        wait_until(async || (read_amounts(&client, &[]).await.ok()? == [20, 21]).then_some(()))
+            .await;
+        let text = std::fs::read_to_string(directory.path().join("dropped/epoch-2.jsonl")).unwrap();
+        let parse_amount = |line| {
+            serde_json::from_str::<serde_json::Value>(line).unwrap()["transfers"][0]["amount"]
+                .take()
+        };
+        assert_eq!(Vec::from_iter(text.lines().map(parse_amount)), ["10", "11"]);
     }
 }
