@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{FinalMasterBlock, ForkEvidence, MasterBlock, MasterState, QuorumCertificate};
+use rubicon_master::{
+    FinalMasterBlock, ForkEvidence, MasterBlock, MasterState, QuorumCertificate, VoteSubject,
+};
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::Genesis;
+use rubicon_types::{Genesis, Hash};
 
 use crate::{
     message::Checkpoint,
@@ -50,6 +52,27 @@ pub async fn read_stored_notarizations(
         blocks.extend(read_record::<MasterBlock>(store, location).await);
     }
     (certificates, blocks)
+}
+
+/// The highest view in which the owner of a log has voted to finalize, in the epoch `epoch_id`; or 0.
+pub async fn read_finalize_vote_view(
+    store: &Store,
+    records: &[(RecordKey, Location)],
+    epoch_id: Hash,
+) -> u64 {
+    let records = Vec::from_iter(
+        records
+            .iter()
+            .copied()
+            .filter(|(key, _)| key.hash == epoch_id),
+    );
+    let mut view = 0;
+    for (_, location) in RecordKind::Vote.select_records(&records) {
+        if let Some(VoteSubject::Finalize(proposal)) = read_record(store, location).await {
+            view = view.max(proposal.view);
+        }
+    }
+    view
 }
 
 /// Appends a verified final block to a log.

@@ -43,9 +43,16 @@ pub async fn upgrade_local_chain(
     deployment: &Deployment,
 ) -> Result<bool> {
     let directory = (deployment.directory).join(format!("upgrade-{PROTOCOL_VERSION}"));
-    let plan = match directory.join(PLAN_FILE).exists() {
-        true => Some(Plan::open(deployment, &directory, StartReason::Migration)?),
-        false => Plan::create_upgrade(application, deployment, &directory).await?,
+    let open_plan = || Plan::open(deployment, &directory, StartReason::Migration);
+    let plan = match directory
+        .join(PLAN_FILE)
+        .exists()
+        .then(open_plan)
+        .transpose()?
+    {
+        Some(plan) if plan.read_approvals().len() >= plan.quorum() => Some(plan),
+        // Without a quorum of approvals, the chain may have run since that plan.
+        _ => Plan::create_upgrade(application, deployment, &directory).await?,
     };
     let Some(plan) = plan else {
         return Ok(false);
@@ -110,6 +117,22 @@ impl Plan {
             local_view <= view,
             "the plan ends at consensus view {view}, but this machine has a block of view {local_view} that may be final; propose the upgrade on this machine"
         );
+        // Release 0.4.0 could drop a notarization from its log, and still vote to finalize that block.
+        for DataDirectory {
+            path,
+            store,
+            records,
+            ..
+        } in &sources.directories
+        {
+            let vote_view =
+                rubicon_consensus::read_finalize_vote_view(store, records, self.previous.id).await;
+            ensure!(
+                vote_view <= view,
+                "the plan ends at consensus view {view}, but {} has a vote to finalize view {vote_view}; run the chain until it finalizes a block, and propose again",
+                path.display()
+            );
+        }
         for key in keys {
             let validator = self.find_validator(key)?;
             let config = self.find_consensus_config(validator)?.with_context(|| {
@@ -160,9 +183,13 @@ impl Plan {
                 continue;
             };
             // The process retires such a log when it starts, and learns the epoch from its peers.
-            if rubicon_consensus::read_epoch_starts(store, records, &sources.genesis)
-                .await
-                .is_log_obsolete
+            let logged =
+                rubicon_consensus::read_epoch_starts(store, records, &sources.genesis).await;
+            let mut missed_starts = sources
+                .finality
+                .iter_starts_after(logged.finality.latest_epoch().number());
+            if logged.is_log_obsolete
+                || missed_starts.any(|approved| approved.start.reason == StartReason::Recovery)
             {
                 continue;
             }

@@ -2,6 +2,8 @@
 //! `scripts/create_chain_fixture.py` describes them.
 
 mod common;
+#[path = "migration/upgrade_plans.rs"]
+mod upgrade_plans;
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
