@@ -337,6 +337,14 @@ impl FinalityVerifier {
         Ok(())
     }
 
+    /// Whether `proof` proves the block on any branch that no recovery has dropped. Another start
+    /// excludes a final block only if the chain has forked.
+    pub fn is_final_on_any_branch(&self, summary: &BlockSummary, proof: &FinalityProof) -> bool {
+        !self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
+            start.reason == StartReason::Recovery && drops_block(start, summary)
+        }) && self.verify_signatures(summary, proof).is_ok()
+    }
+
     /// Proves `block_hash` final in `view` with the votes of `keys`, the secrets of the first
     /// validators of the latest epoch. For tests and mock chains, which hold every key.
     pub fn sign_proof(&self, keys: &[SecretKey], view: u64, block_hash: Hash) -> FinalityProof {

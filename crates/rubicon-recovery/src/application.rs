@@ -1,17 +1,21 @@
 //! Giving each stopped process a new store with an approved plan's data.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use rubicon_deploy::NodeConfig;
 use rubicon_engine::Application;
+use rubicon_master::MasterState;
 use rubicon_runtime::Runtime;
-use rubicon_store::{FileDisk, Store};
-use rubicon_types::{ApprovedEpochStart, Membership};
+use rubicon_store::FileDisk;
+use rubicon_types::{ApprovedEpochStart, Membership, ShardSet};
 
 use crate::{
-    Plan,
+    Plan, Sources,
+    approval::record_applied_starts,
     assembly::Assembly,
     plan::create_store,
-    sources::{DataDirectory, check_stopped, list_local_replicas},
+    sources::{DataDirectory, check_stopped, list_local_replicas, list_retired_directories},
 };
 
 impl Plan {
@@ -24,8 +28,10 @@ impl Plan {
     ) -> Result<Vec<String>> {
         let starts = self.list_approved_starts()?;
         check_stopped(&self.deployment)?;
-        let sources = self.open_data(application).await?;
-        let (branch, state) = self.verify_data(&sources).await?;
+        let state = self
+            .verify_data(&self.open_data(application).await?)
+            .await?;
+        record_applied_starts(&self.deployment, &starts, self.start.config.epoch)?;
         let mut names = Vec::new();
         // A recovery cancels a pending change of members.
         let membership = Membership {
@@ -42,9 +48,8 @@ impl Plan {
                 && !self.has_entered_epoch::<A>(&config, &starts).await?
             {
                 let shards = placement.list_held_shards();
-                let write =
-                    async |store: &Store| Assembly::write(&branch, &state, store, shards).await;
-                let replacement = self.replace_store(runtime, &config, &starts, write);
+                let replacement =
+                    self.replace_store(application, runtime, &config, &starts, &state, shards);
                 replacement
                     .await
                     .with_context(|| format!("cannot apply the plan to {}", config.name))?;
@@ -80,13 +85,20 @@ impl Plan {
     /// The new log counts as obsolete until its last record, so a partial copy is never used.
     async fn replace_store(
         &self,
+        application: &impl Application,
         runtime: &Runtime,
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
-        write: impl AsyncFnOnce(&Store) -> Result<()>,
+        state: &Arc<MasterState>,
+        shards: ShardSet,
     ) -> Result<()> {
         let disk = FileDisk::open(&config.data_directory)?;
         rubicon_store::retire_files(&disk, runtime.read_wall_clock_us() / 1000)?;
+        // The retired files may hold unarchived ancestors of the parent that the proposer lacked.
+        let mut paths = vec![self.get_store_directory()];
+        paths.extend(list_retired_directories(&config.data_directory)?);
+        let sources = Sources::read(application, &self.deployment.genesis, &paths).await?;
+        let branch = self.trace_parent(&sources).await?;
         let store = create_store(
             runtime,
             disk,
@@ -95,7 +107,7 @@ impl Plan {
         )?;
         rubicon_consensus::append_epoch_starts(&store, starts, self.previous.number());
         store.sync().await?;
-        write(&store).await?;
+        Assembly::write(&branch, state, &store, shards, self.read_archived_height()?).await?;
         store.mark_complete().await?;
         rubicon_consensus::append_epoch_starts(&store, starts, self.start.config.epoch);
         Ok(store.close().await?)

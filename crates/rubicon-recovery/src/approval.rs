@@ -9,8 +9,8 @@ use anyhow::{Context, Result, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind, files};
 use rubicon_engine::Application;
-use rubicon_master::MasterState;
-use rubicon_types::{Approval, ApprovedEpochStart, Hash, SecretKey, compute_quorum};
+use rubicon_master::{FinalityVerifier, MasterState};
+use rubicon_types::{Approval, ApprovedEpochStart, EpochStart, Hash, SecretKey, compute_quorum};
 
 use crate::{
     Loss, Plan, Recoverable, SourceOptions, Sources,
@@ -24,6 +24,60 @@ use crate::{
 /// In a plan directory, and in a deployment directory as the record of what its keys have signed.
 const APPROVALS_DIRECTORY: &str = "approvals";
 
+/// The record of the chain's epoch starts up to the last recovery that was applied on this machine.
+fn get_applied_starts_path(deployment: &Deployment) -> PathBuf {
+    deployment
+        .directory
+        .join(APPROVALS_DIRECTORY)
+        .join("applied_starts.json")
+}
+
+/// Adds the recorded starts to `finality`. They may have no other source after a second disaster.
+pub(crate) fn add_applied_starts(
+    deployment: &Deployment,
+    finality: &FinalityVerifier,
+) -> Result<()> {
+    let path = get_applied_starts_path(deployment);
+    if !path.exists() {
+        return Ok(());
+    }
+    (finality.add_epoch_starts(&files::read_json::<Vec<_>>(&path)?))
+        .with_context(|| format!("in {}", path.display()))
+}
+
+/// Adds `starts`, which end with that of `epoch`, to the record. Its nonce is never proposed again.
+pub(crate) fn record_applied_starts(
+    deployment: &Deployment,
+    starts: &[ApprovedEpochStart],
+    epoch: u32,
+) -> Result<()> {
+    let finality = FinalityVerifier::new(&deployment.genesis);
+    finality.add_epoch_starts(starts)?;
+    add_applied_starts(deployment, &finality).context("this machine follows another plan")?;
+    files::write_json(
+        &get_applied_starts_path(deployment),
+        &finality.list_epoch_starts(),
+    )?;
+    let path = get_signed_start_path(deployment, epoch);
+    if path.exists() {
+        std::fs::remove_file(path)?;
+    }
+    Ok(())
+}
+
+fn get_signed_start_path(deployment: &Deployment, epoch: u32) -> PathBuf {
+    (deployment.directory.join(APPROVALS_DIRECTORY)).join(format!("epoch-{epoch}-start.json"))
+}
+
+/// The nonce of the start of `epoch` that a key has signed on this machine.
+pub(crate) fn read_signed_nonce(deployment: &Deployment, epoch: u32) -> Result<Option<u128>> {
+    let path = get_signed_start_path(deployment, epoch);
+    match path.exists() {
+        true => Ok(files::read_json::<EpochStart>(&path)?.get_nonce()),
+        false => Ok(None),
+    }
+}
+
 /// Reads `key_files` or, if there are none, the validator keys of `deployment` on this machine.
 pub fn read_validator_keys(
     deployment: &Deployment,
@@ -32,7 +86,8 @@ pub fn read_validator_keys(
     let mut paths = key_files.to_vec();
     if paths.is_empty() {
         let configs = list_local_replicas(deployment)?.into_iter();
-        let verifiers = configs.filter(|config| config.role == RoleKind::Verifier);
+        let verifiers =
+            configs.filter(|config| config.role == RoleKind::Verifier && config.key_file.exists());
         paths.extend(verifiers.map(|config| config.validator_key_file.unwrap_or(config.key_file)));
     }
     ensure!(
@@ -69,11 +124,15 @@ impl Plan {
         check_stopped(&self.deployment)?;
         let state = self
             .verify_data(&self.open_data(application).await?)
-            .await?
-            .1;
+            .await?;
         let review = self
             .review_loss(application, &state, options, drops_final_blocks)
             .await?;
+        // A repeated `resume` must propose the same start, because a key signs only one.
+        let path = get_signed_start_path(&self.deployment, self.start.config.epoch);
+        if !path.exists() {
+            files::write_json(&path, &self.start)?;
+        }
         keys.iter().try_for_each(|key| self.write_approval(key))?;
         Ok(review)
     }
@@ -105,17 +164,17 @@ impl Plan {
         .await
     }
 
-    /// Checks that the chain can continue from `sources`. Returns the parent's branch and state.
-    pub(crate) async fn verify_data<'a, A: Application>(
+    /// Checks that the chain can continue from `sources`. Returns the parent's state.
+    pub(crate) async fn verify_data(
         &self,
-        sources: &'a Sources<A>,
-    ) -> Result<(Branch<'a, A>, Arc<MasterState>)> {
+        sources: &Sources<impl Application>,
+    ) -> Result<Arc<MasterState>> {
         let verify = async {
             let branch = self.trace_parent(sources).await?;
             let state = sources.blocks[&self.start.parent_hash].proven.state.clone();
             let state = state.context("it has no master state")?;
             Assembly::verify(&branch, &state).await?;
-            anyhow::Ok((branch, state))
+            anyhow::Ok(state)
         };
         verify
             .await
@@ -130,6 +189,8 @@ impl Plan {
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
         let mut options = options.clone();
+        // The proposer has read such an archive, or has passed `--no-archive`.
+        options.is_indexer_archive_optional = true;
         options.data_directories.push(self.get_store_directory());
         let sources = Sources::open(application, &self.deployment, &options).await?;
         self.check_epoch(&sources)?;
@@ -170,7 +231,7 @@ impl Plan {
         Ok(starts)
     }
 
-    async fn trace_parent<'a, A: Application>(
+    pub(crate) async fn trace_parent<'a, A: Application>(
         &self,
         sources: &'a Sources<A>,
     ) -> Result<Branch<'a, A>> {

@@ -73,15 +73,16 @@ impl<'a, A: Application> Assembly<'a, A> {
             shards,
             shard_outputs: Vec::new(),
         };
-        assembly.run().await
+        assembly.run(u64::MAX).await
     }
 
-    /// Writes the master chain and `shards` to `store`.
+    /// Writes the master chain and `shards` to `store`, with the history above `archived_height`.
     pub async fn write(
         branch: &'a Branch<'a, A>,
         state: &'a Arc<MasterState>,
         store: &'a Store,
         shards: ShardSet,
+        archived_height: u64,
     ) -> Result<()> {
         let all_shards = ShardSet::all(state.config.shard_count()).iter();
         let shard_outputs = all_shards
@@ -94,10 +95,12 @@ impl<'a, A: Application> Assembly<'a, A> {
             shards,
             shard_outputs,
         };
-        assembly.run().await
+        assembly
+            .run(archived_height.saturating_sub(RECENT_BLOCK_COUNT - 1))
+            .await
     }
 
-    async fn run(&self) -> Result<()> {
+    async fn run(&self, history_height: u64) -> Result<()> {
         let codecs =
             Vec::from_iter((self.state.shards.iter()).map(|_| self.branch.sources.create_codec()));
         for shard in self.shards.iter() {
@@ -107,20 +110,15 @@ impl<'a, A: Application> Assembly<'a, A> {
                 output.write_snapshot(&accounts, entry.finalized_at).await?;
             }
         }
-        self.copy_blocks(&codecs).await
+        self.copy_blocks(&codecs, history_height).await
     }
 
     /// Copies the master blocks that a shard may still read, which are required. It also copies
-    /// whatever survives of the recent history, and of the history that the archive lacks.
-    async fn copy_blocks(&self, codecs: &[BatchCodec]) -> Result<()> {
+    /// whatever survives from `history_height`.
+    async fn copy_blocks(&self, codecs: &[BatchCodec], history_height: u64) -> Result<()> {
         let last_height = self.state.height;
         let required_height = self.state.retain_from_master_height().min(last_height);
-        let mut first_height = required_height;
-        if self.output.is_some() {
-            let unarchived_height = self.branch.get_archived_height() + 1;
-            first_height = first_height.min(unarchived_height.saturating_sub(RECENT_BLOCK_COUNT));
-        }
-        for height in first_height.max(1)..=last_height {
+        for height in required_height.min(history_height).max(1)..=last_height {
             let Some(block) = self.branch.read_block(height).await? else {
                 anyhow::ensure!(
                     height < required_height,

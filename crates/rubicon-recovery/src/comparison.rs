@@ -147,7 +147,8 @@ impl<A: Application> Comparison<'_, A> {
         }
         let has_conflict = |summary: &BlockSummary| {
             let block = ProvenBlock::new(summary.clone(), Default::default());
-            (self.kept_blocks.iter()).any(|kept| kept.conflicts_with(&block))
+            self.kept.sources.finality.is_dropped(summary)
+                || (self.kept_blocks.iter()).any(|kept| kept.conflicts_with(&block))
         };
         Ok(match self.kept.read_hash(height).await? {
             Some(kept_hash) if kept_hash == hash => Relation::Ancestor,

@@ -39,7 +39,11 @@ impl IndexSource {
         loop {
             let block = self.snapshot.find_master_block(end_height).await;
             match block.with_context(|| describe_failure(&self.path))? {
-                Some(block) if !block.proven.is_valid(&self.finality) => {
+                Some(block)
+                    if !self
+                        .finality
+                        .is_final_on_any_branch(&block.proven.summary, &block.proven.finality) =>
+                {
                     end_height = block.proven.summary.height;
                 }
                 block => return Ok(block),

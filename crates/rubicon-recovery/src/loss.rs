@@ -117,14 +117,14 @@ impl DroppedHistory {
         }
     }
 
-    /// The `dropped_blocks` of the epoch start. Heights from the parent's need no entry.
+    /// The `dropped_blocks` of the epoch start, apart from its nonce. Heights from the parent's need no entry.
     pub fn list_abandoned_hashes(&self) -> Vec<Hash> {
         let mut blocks = Vec::from_iter(self.blocks.iter());
         blocks.retain(|block| block.height < self.parent_height);
         // If not all fit, those that receipts rely on come first.
         blocks.sort_by_key(|block| block.is_known_empty());
         let hashes = blocks.iter().filter_map(|block| block.hash);
-        let mut hashes = Vec::from_iter(hashes.take(MAX_DROPPED_BLOCKS));
+        let mut hashes = Vec::from_iter(hashes.take(MAX_DROPPED_BLOCKS - 1));
         hashes.sort();
         hashes
     }
@@ -132,7 +132,7 @@ impl DroppedHistory {
     /// Fails unless `start` lists exactly the abandoned blocks.
     pub fn check_start(&self, start: &EpochStart) -> Result<()> {
         let known = BTreeSet::from_iter(self.blocks.iter().filter_map(|block| block.hash));
-        for hash in &start.dropped_blocks {
+        for hash in start.get_abandoned_blocks() {
             ensure!(
                 known.contains(hash),
                 "the plan's dropped_blocks lists {hash}, which no source shows on an abandoned branch; add a data directory of each branch with --disk, or the archive"

@@ -17,7 +17,8 @@ use rubicon_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Choice, Recoverable, Survey, assembly::Assembly, sources::check_stopped, survey::Candidate,
+    Choice, Recoverable, Survey, approval::read_signed_nonce, assembly::Assembly,
+    sources::check_stopped, survey::Candidate,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -26,6 +27,8 @@ pub(crate) const STORE_DIRECTORY: &str = "final_state";
 /// In the store directory: the Borsh list of the summaries of the parent and its ancestors. With
 /// them, an approver compares blocks that are older than the plan's.
 const ANCESTORS_FILE: &str = "ancestors";
+/// In the store directory: the master height up to which the proposer found the branch archived.
+const ARCHIVED_HEIGHT_FILE: &str = "archived_height.json";
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -86,8 +89,20 @@ impl Plan {
             previous.number(),
         );
         let shards = ShardSet::all(deployment.genesis.shard_count());
-        Assembly::write(&candidate.branch, &candidate.state, &store, shards).await?;
+        let archived_height = candidate.branch.get_archived_height();
+        Assembly::write(
+            &candidate.branch,
+            &candidate.state,
+            &store,
+            shards,
+            archived_height,
+        )
+        .await?;
         store.close().await?;
+        files::write_json(
+            &store_directory.join(ARCHIVED_HEIGHT_FILE),
+            &archived_height,
+        )?;
         let ancestors = candidate
             .branch
             .list_ancestors(candidate.state.height)
@@ -98,12 +113,13 @@ impl Plan {
         (candidate.dropped)
             .write_payments(candidate.branch.sources, directory)
             .await?;
-        Self::write_start(
-            deployment,
-            directory,
-            create_start(previous, candidate),
-            finality,
-        )
+        let mut start = create_start(previous, candidate);
+        let create_nonce =
+            || u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64());
+        start.set_nonce(
+            read_signed_nonce(deployment, start.config.epoch)?.unwrap_or_else(create_nonce),
+        );
+        Self::write_start(deployment, directory, start, finality)
     }
 
     /// Completes the plan in `directory` with `start`, which follows the epochs of `finality`.
@@ -158,6 +174,15 @@ impl Plan {
             earlier_starts,
             deployment: deployment.clone(),
         })
+    }
+
+    /// It is 0 if the proposer read no archive, or the plan does not say.
+    pub(crate) fn read_archived_height(&self) -> Result<u64> {
+        let path = self.get_store_directory().join(ARCHIVED_HEIGHT_FILE);
+        match path.exists() {
+            true => files::read_json(&path),
+            false => Ok(0),
+        }
     }
 
     pub(crate) fn get_store_directory(&self) -> PathBuf {

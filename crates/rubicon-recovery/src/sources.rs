@@ -20,7 +20,9 @@ use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, StartReason};
 
-use crate::{branch::Branch, indexes::IndexSource, plan::read_ancestors};
+use crate::{
+    approval::add_applied_starts, branch::Branch, indexes::IndexSource, plan::read_ancestors,
+};
 
 /// Selects what [`Sources::open`] reads, besides the deployment's data directories on this machine.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +33,8 @@ pub struct SourceOptions {
     pub archive_directory: Option<PathBuf>,
     /// Reads no archive.
     pub skips_archive: bool,
+    /// On a chain without an archiver, accepts that this machine has no indexer's archive.
+    pub is_indexer_archive_optional: bool,
     /// Reads no indexer's database.
     pub skips_indexers: bool,
     /// Treats damaged objects of the archive as missing.
@@ -118,10 +122,7 @@ impl<A: Application> Sources<A> {
         let archive = match &options.archive_directory {
             _ if options.skips_archive => None,
             Some(path) => Some(ArchiveConfig::Directory(path.clone())),
-            None if deployment.topology.list_archivers().is_empty() => None,
-            None => Some(configs.iter().find_map(|config| config.archive.clone()).context(
-                "no configuration on this machine names the chain's archive; pass --archive with a copy of it, or --no-archive",
-            )?),
+            None => find_archive(deployment, &configs, options)?,
         };
         if let Some(ArchiveConfig::Directory(path)) = &archive {
             ensure!(
@@ -143,6 +144,7 @@ impl<A: Application> Sources<A> {
         sources
             .read_archive(async |archive| archive.read_epoch_starts().await)
             .await?;
+        add_applied_starts(deployment, &sources.finality)?;
         if !options.skips_indexers {
             sources.open_indexes(&options.data_directories).await?;
         }
@@ -345,7 +347,10 @@ impl<A: Application> Sources<A> {
                 .get(&hash)
                 .is_none_or(|known| known.full.is_none())
             {
-                if self.finality.verify_block(&block).is_err() {
+                if !self
+                    .finality
+                    .is_final_on_any_branch(&proven.summary, &proven.finality)
+                {
                     continue;
                 }
                 self.blocks.insert(
@@ -491,6 +496,36 @@ const ARCHIVE_DAMAGE: &str =
     "the archive is empty or damaged; if no intact copy exists, pass --skip-damaged-objects";
 const ARCHIVE_FAILURE: &str = "cannot read the archive; if it is lost for good, pass --no-archive";
 
+/// The chain's archive, unless it has none. Without an archiver, each indexer writes its own.
+fn find_archive(
+    deployment: &Deployment,
+    configs: &[NodeConfig],
+    options: &SourceOptions,
+) -> Result<Option<ArchiveConfig>> {
+    let has_role =
+        |role: RoleKind| (deployment.topology.iter()).any(|(_, entry)| role == entry.role.into());
+    let select_configs = |role| configs.iter().filter(move |config| config.role == role);
+    let archive = if has_role(RoleKind::Archiver) {
+        (select_configs(RoleKind::Archiver).chain(configs))
+            .find_map(|config| config.archive.clone())
+    } else if has_role(RoleKind::Indexer) {
+        let archive = select_configs(RoleKind::Indexer).find_map(|config| {
+            let path = Some(config.data_directory.join("archive")).filter(|path| path.is_dir());
+            path.map(ArchiveConfig::Directory)
+                .or(config.archive.clone())
+        });
+        if options.is_indexer_archive_optional {
+            return Ok(archive);
+        }
+        archive
+    } else {
+        return Ok(None);
+    };
+    archive.map(Some).context(
+        "no configuration on this machine names the chain's archive; pass --archive with a copy of it, or --no-archive",
+    )
+}
+
 /// The processes of `deployment` whose configuration is on this machine.
 fn list_local_configs(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
     (deployment.list_local_config_paths()?.iter())
@@ -498,11 +533,12 @@ fn list_local_configs(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
         .collect()
 }
 
-/// The collators and verifiers of `deployment` whose configuration and key are on this machine.
+/// The collators and verifiers of `deployment` whose configuration, and key or data, are on this machine.
 pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
     let mut configs = list_local_configs(deployment)?;
     configs.retain(|config| {
-        matches!(config.role, RoleKind::Collator | RoleKind::Verifier) && config.key_file.exists()
+        matches!(config.role, RoleKind::Collator | RoleKind::Verifier)
+            && (config.key_file.exists() || config.data_directory.exists())
     });
     Ok(configs)
 }
@@ -518,7 +554,7 @@ pub(crate) fn check_stopped(deployment: &Deployment) -> Result<()> {
     Ok(())
 }
 
-fn list_retired_directories(data_directory: &Path) -> Result<Vec<PathBuf>> {
+pub(crate) fn list_retired_directories(data_directory: &Path) -> Result<Vec<PathBuf>> {
     let entries = fs::read_dir(data_directory)
         .with_context(|| format!("cannot list {}", data_directory.display()))?;
     let mut paths = Vec::new();

@@ -15,6 +15,9 @@ use crate::{
     loss::{DroppedHistory, Loss},
 };
 
+const START_HINT: &str =
+    "no recovery undoes an epoch start that a source holds (see \"Limits\" in docs/recovery.md)";
+
 /// What the sources hold.
 #[derive(Debug, Serialize)]
 pub struct Report {
@@ -112,6 +115,9 @@ impl<'a, A: Application> Survey<'a, A> {
             branches: Vec::new(),
         };
         report.is_forked |= report.sources.iter().any(|source| source.has_fork_evidence);
+        report.is_forked |= branches
+            .iter()
+            .any(|branch| sources.finality.is_dropped(&branch.tip));
         let mut candidates = Vec::new();
         for branch in &branches {
             let (state, missing_data) = find_restorable_state(branch).await?;
@@ -253,8 +259,19 @@ async fn find_restorable_state<A: Application>(
     branch: &Branch<'_, A>,
 ) -> Result<(Option<Arc<MasterState>>, Vec<String>)> {
     // Clients rely on an approved epoch start, so no recovery goes back beyond one.
-    let min_height = branch.sources.finality.latest_epoch().parent_height.max(1);
+    let finality = &branch.sources.finality;
+    let epoch = finality.latest_epoch();
+    let (number, min_height) = (epoch.number(), epoch.parent_height.max(1));
     let (mut height, mut missing_data) = (branch.tip.height, Vec::new());
+    if finality.is_dropped(&branch.tip) {
+        if branch.read_hash(min_height).await? != Some(epoch.parent_hash) {
+            let reason = format!(
+                "the parent of epoch {number}, which started on another branch; {START_HINT}"
+            );
+            return Ok((None, vec![reason]));
+        }
+        height = min_height;
+    }
     while height >= min_height {
         let state = branch.compute_state(height).await?;
         if state.height < height {
@@ -271,10 +288,9 @@ async fn find_restorable_state<A: Application>(
         height = missing.master_height.saturating_sub(1);
         missing_data.push(missing.to_string());
     }
-    let epoch = branch.sources.finality.latest_epoch().number();
-    if epoch > branch.sources.finality.latest_restart_epoch().number() {
+    if epoch.parent_height > 0 {
         missing_data.push(format!(
-            "a complete state from master block {min_height} on, where epoch {epoch} started; no recovery undoes an epoch start that a source holds"
+            "a complete state from master block {min_height} on, where epoch {number} started; {START_HINT}"
         ));
     }
     Ok((None, missing_data))

@@ -5,6 +5,8 @@ use rubicon_client::Client;
 use rubicon_ledger::{Account, Action, Payments, SignedPayment};
 use rubicon_types::{Address, EpochConfig, StartReason, format_amount};
 
+use crate::journal::RecoveryEpoch;
+
 /// A sender after one final block.
 pub struct SenderState {
     pub address: Address,
@@ -13,11 +15,15 @@ pub struct SenderState {
     pub config: EpochConfig,
 }
 
-/// The epoch of the last recovery that `client` has verified, or 0.
-pub fn get_recovery_epoch(client: &Client) -> u32 {
+/// The epoch of the last recovery that `client` has verified, or the default.
+pub fn get_recovery_epoch(client: &Client) -> RecoveryEpoch {
     (client.verifier().finality().list_epoch_starts().iter())
         .rfind(|approved| approved.start.reason == StartReason::Recovery)
-        .map_or(0, |approved| approved.start.config.epoch)
+        .map(|approved| RecoveryEpoch {
+            epoch: approved.start.config.epoch,
+            epoch_id: Some(approved.start.hash()),
+        })
+        .unwrap_or_default()
 }
 
 impl SenderState {

@@ -79,6 +79,7 @@ impl SourceArguments {
             data_directories: self.data_directories.clone(),
             archive_directory: self.archive.clone(),
             skips_archive: self.no_archive,
+            is_indexer_archive_optional: false,
             skips_indexers: self.no_indexer,
             skips_damaged_objects: self.skip_damaged_objects,
         }

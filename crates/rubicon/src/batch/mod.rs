@@ -171,7 +171,7 @@ impl Batch {
         if config.is_some() || !self.has_unchecked_units() {
             self.check_ambiguity(&state)?;
         }
-        state.apply_recovery(recovery_epoch.unwrap_or(0));
+        state.apply_recovery(recovery_epoch.unwrap_or_default());
         let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
             .filter(|_| state.signings.is_empty());
         let fee = config.as_ref().map(|config| config.fee);

@@ -49,6 +49,14 @@ pub struct Terms {
     pub signers: Vec<Address>,
 }
 
+/// An epoch that a recovery started. Two recoveries from one backup have the same number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecoveryEpoch {
+    pub epoch: u32,
+    /// `None` before any recovery, and in an entry of release 0.5.0.
+    pub epoch_id: Option<Hash>,
+}
+
 /// A payment that was signed under an idempotency key.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StoredPayment {
@@ -88,7 +96,7 @@ pub enum Entry {
         row_indexes: Vec<usize>,
     },
     /// A recovery started this epoch, and may have dropped the block of any earlier result.
-    Recovered { epoch: u32 },
+    Recovered(RecoveryEpoch),
     /// A signing of the only row.
     #[serde(untagged)]
     Payment(Box<StoredPayment>),

@@ -15,7 +15,7 @@ use rubicon_client::{get_unix_time_ms, proto::PaymentStatus};
 use rubicon_types::{Address, Hash};
 
 use self::entry::Entry;
-pub use self::entry::{BatchIdentity, FORMAT_VERSION, StoredPayment, Terms};
+pub use self::entry::{BatchIdentity, FORMAT_VERSION, RecoveryEpoch, StoredPayment, Terms};
 use crate::json_log::JsonLog;
 
 /// One payment of a row.
@@ -51,8 +51,8 @@ pub struct JournalState {
     identity: Option<BatchIdentity>,
     format_version: u32,
     original_signers: Vec<Address>,
-    /// The epoch of the last recovery before the results were proved, or 0.
-    recovery_epoch: u32,
+    /// The epoch of the last recovery before the results were proved.
+    recovery_epoch: RecoveryEpoch,
     /// The number of signings by earlier runs.
     pub earlier_signing_count: usize,
     /// When a batch's first payment was signed.
@@ -127,14 +127,14 @@ impl Journal {
     }
 
     /// Discards every result if `epoch`, that of the chain's last recovery, is new to the journal.
-    pub fn record_recovery(&mut self, epoch: u32) -> Result<()> {
-        let recorded_epoch = self.state.recovery_epoch;
+    pub fn record_recovery(&mut self, epoch: RecoveryEpoch) -> Result<()> {
+        let recorded_epoch = self.state.recovery_epoch.epoch;
         ensure!(
-            epoch >= recorded_epoch,
+            epoch.epoch >= recorded_epoch,
             "the server does not know the recovery that started epoch {recorded_epoch}"
         );
-        if epoch > recorded_epoch {
-            self.append_entry(Entry::Recovered { epoch })?;
+        if epoch != self.state.recovery_epoch {
+            self.append_entry(Entry::Recovered(epoch))?;
         }
         Ok(())
     }
@@ -270,8 +270,8 @@ impl JournalState {
     }
 
     /// Discards the results from before the recovery that started `epoch`.
-    pub fn apply_recovery(&mut self, epoch: u32) {
-        if epoch > self.recovery_epoch {
+    pub fn apply_recovery(&mut self, epoch: RecoveryEpoch) {
+        if epoch.epoch >= self.recovery_epoch.epoch && epoch != self.recovery_epoch {
             self.recovery_epoch = epoch;
             for attempt in self.rows.iter_mut().flatten() {
                 attempt.status = PaymentStatus::Unknown;
@@ -347,7 +347,7 @@ impl JournalState {
                     attempt.context("a finished row was never signed")?.status = status;
                 }
             }
-            Entry::Recovered { epoch } => self.apply_recovery(epoch),
+            Entry::Recovered(epoch) => self.apply_recovery(epoch),
         }
         Ok(())
     }

@@ -48,7 +48,7 @@ fn old_journal_opens_and_a_recovery_requires_new_proofs() {
             plan_rows(journal.state(), 42),
             [create_step(40), Step::Sign, Step::Done]
         );
-        journal.record_recovery(2).unwrap();
+        journal.record_recovery(create_recovery(0)).unwrap();
         let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
         assert_eq!(
             plan_rows(&state, 41),
@@ -89,14 +89,14 @@ fn rows_are_fixed_by_the_first_signing_and_a_torn_line_is_replaced() {
     std::fs::write(&path, torn).unwrap();
     let mut journal = open_journal(IDENTITY.rows_hash).unwrap();
     (journal.record_finished(0, vec![2], PaymentStatus::Settled)).unwrap();
-    journal.record_recovery(2).unwrap();
+    journal.record_recovery(create_recovery(0)).unwrap();
     let contents = std::fs::read_to_string(&path).unwrap();
     assert_eq!(
         Vec::from_iter(contents.lines().skip(1)),
         [
             r#"{"signing":{"terms":{"expires_at_ms":9000,"max_fee":2,"signers":[]},"rows":[[0,40],[2,41]]}}"#,
             r#"{"finished":{"status":"PAYMENT_STATUS_SETTLED","signing_index":0,"row_indexes":[2]}}"#,
-            r#"{"recovered":{"epoch":2}}"#,
+            r#"{"recovered":{"epoch":2,"epoch_id":"0000000000000000000000000000000000000000000000000000000000000000"}}"#,
         ]
     );
 }
@@ -117,5 +117,37 @@ fn only_the_last_line_may_have_lost_a_page() {
         std::fs::write(&path, &contents).unwrap();
         let error = Journal::open(&path, Some(IDENTITY), &[]).err().unwrap();
         assert!(error.to_string().contains("line 2 is damaged"), "{error}");
+    }
+}
+
+fn create_recovery(id_byte: u8) -> RecoveryEpoch {
+    RecoveryEpoch {
+        epoch: 2,
+        epoch_id: Some(Hash([id_byte; 32])),
+    }
+}
+
+#[test]
+fn other_recovery_with_the_same_epoch_number_discards_the_results() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal");
+    let header = serde_json::json!({"batch": {"format_version": 3, "identity": IDENTITY}});
+    std::fs::write(
+        &path,
+        format!("{header}\n{}\n", r#"{"recovered":{"epoch":2}}"#),
+    )
+    .unwrap();
+    let mut journal = Journal::open(&path, Some(IDENTITY), &[]).unwrap();
+    let terms = Terms {
+        expires_at_ms: 9000,
+        max_fee: None,
+        signers: Vec::new(),
+    };
+    journal.record_signing(terms, vec![(0, 40)]).unwrap();
+    for (id_byte, expected_count) in [(1, 0), (1, 1), (2, 0)] {
+        (journal.record_finished(0, vec![0], PaymentStatus::Settled)).unwrap();
+        journal.record_recovery(create_recovery(id_byte)).unwrap();
+        let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
+        assert_eq!(state.count_rows(PaymentStatus::Settled), expected_count);
     }
 }

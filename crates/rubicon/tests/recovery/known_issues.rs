@@ -1,7 +1,7 @@
 //! Expected failures for the README's known issues. Each test drops its chain before the last
 //! assertion, because a panic would keep the chain's directory.
 
-use std::{fs, process::Command};
+use std::fs;
 
 use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::{ChainSpec, RoleKind};
@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Returns a chain with one settled payment of 1, and its payer and payee.
-fn start_chain(seed: u64) -> (Chain, Account, Account) {
+pub fn start_chain(seed: u64) -> (Chain, Account, Account) {
     let chain = Chain::start(ChainSpec::for_test_chain(seed, 2, 1));
     let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
     chain.settle_payment(payer, payee, 1);
@@ -88,49 +88,6 @@ fn superseded_payment_stays_void_after_a_recovery() {
     assert!(
         balance <= OPENING_BALANCE + 5000,
         "a superseded payment and its replacement both executed: {statuses:?}"
-    );
-}
-
-/// recovery-13: two recoveries from one backup create the same epoch start.
-#[test]
-#[should_panic(
-    expected = "a dropped payment's receipt verifies with the second recovery's checkpoint"
-)]
-fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
-    let (chain, payer, payee) = start_chain(22);
-    let backup = tempfile::tempdir().unwrap();
-    let run_script = |script| {
-        chain.supervisor().stop_all().unwrap();
-        let mut command = Command::new("sh");
-        command
-            .args(["-c", script])
-            .env("BACKUP", backup.path())
-            .env("CHAIN", chain.get_path(""));
-        assert!(command.status().unwrap().success());
-    };
-    run_script(r#"cp -a "$CHAIN"/* "$BACKUP""#);
-    chain.run_command("recover resume");
-    chain.start_all();
-    let receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 5000));
-
-    run_script(r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#);
-    chain.run_command("recover resume");
-    chain.start_all();
-    assert_eq!(fetch_balance(&chain, payee), OPENING_BALANCE + 1);
-    chain.verify_receipt(&receipt);
-    fs::write(
-        chain.get_path("second.json"),
-        chain.run_client("checkpoint"),
-    )
-    .unwrap();
-    let is_accepted = is_successful(
-        &chain,
-        "verify receipt.json --genesis genesis.json --checkpoint second.json",
-    );
-    drop(chain);
-    assert!(
-        !is_accepted,
-        "a dropped payment's receipt verifies with the second recovery's checkpoint"
     );
 }
 

@@ -4,6 +4,7 @@
 mod chain;
 #[path = "../common/mod.rs"]
 mod common;
+mod epochs;
 mod known_issues;
 mod loss;
 mod sources;

@@ -160,3 +160,69 @@ fn dropped_payments_are_listed_without_an_opening_state() {
     chain.run_command("recover resume --drop-final-blocks");
     assert_eq!(list_dropped_amounts(&chain, "recovery-2"), [300]);
 }
+
+#[test]
+fn sources_include_a_directory_without_its_key_and_the_archive_of_the_archiver() {
+    let chain = Chain::start(ChainSpec::for_test_chain(13, 2, 1));
+    archive_payment(&chain, 1);
+    chain.supervisor().stop_all().unwrap();
+    let expected = chain.inspect_sources();
+    fs::remove_file(chain.get_path("nodes/verifier-0-0/key")).unwrap();
+    assert_eq!(chain.inspect_sources(), expected);
+
+    let path = chain.get_path("nodes/indexer-0/config.toml");
+    let config = fs::read_to_string(&path).unwrap();
+    assert!(config.contains("/archive\""), "{config}");
+    fs::write(path, config.replace("/archive\"", "/other\"")).unwrap();
+    assert_eq!(chain.inspect_sources(), expected);
+}
+
+#[test]
+fn chain_without_an_archiver_is_restored_from_the_archive_of_its_indexer() {
+    let chain = Chain::start(ChainSpec {
+        archiver_count: 0,
+        ..ChainSpec::for_test_chain(14, 2, 1)
+    });
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let id = chain.settle_payment(payer, payee, 1);
+    let height = chain.fetch_status(&id)["master_height"].as_u64().unwrap();
+    wait_until("the debit is archived", || {
+        find_source(&chain.inspect_sources(), "archive")["tip"]["height"].as_u64() >= Some(height)
+    });
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(&chain.list_all_replicas());
+    chain.run_command("recover resume --no-indexer");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 20);
+    chain.assert_credits(payee, &[1, 20]);
+}
+
+#[test]
+fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
+    let chain = Chain::start(ChainSpec::for_test_chain(15, 2, 1));
+    archive_payment(&chain, 1);
+    chain.supervisor().stop_all().unwrap();
+    // The archiver takes snapshots after a recovery, so a state needs none of the earlier blocks.
+    chain.run_command("recover resume");
+    chain.start_all();
+    archive_payment(&chain, 20);
+    let archive = chain.get_path(format!(
+        "archive/{}",
+        chain.deployment().genesis.compute_chain_id()
+    ));
+    wait_until("the snapshots are archived", || {
+        archive.join("epoch-2/shard-1/snapshots").exists()
+    });
+    archive_payment(&chain, 300);
+    chain.supervisor().stop_all().unwrap();
+    fs::remove_dir_all(archive.join("epoch-1/shard-0/blocks")).unwrap();
+    let replicas = chain.list_all_replicas();
+    chain.back_up_disks(&replicas);
+    chain.wipe_disks(&[&replicas[..], &chain.list_nodes(RoleKind::Indexer)].concat());
+    chain.run_command("recover propose --plan plan");
+    chain.run_command("recover approve --plan plan");
+    chain.restore_disks(&replicas);
+    chain.run_command("recover apply --plan plan");
+    chain.start_all();
+    chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300]);
+}

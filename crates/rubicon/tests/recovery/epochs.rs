@@ -1,0 +1,113 @@
+//! Recoveries of a chain that has started another epoch since its backup.
+
+use std::{fs, process::Command};
+
+use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_types::ShardId;
+
+use crate::{
+    chain::{Chain, wait_until},
+    common::parse_json,
+    find_source,
+    known_issues::start_chain,
+    list_dropped_amounts,
+    loss::archive_payment,
+};
+
+#[test]
+fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
+    let (chain, payer, payee) = start_chain(22);
+    let backup = tempfile::tempdir().unwrap();
+    let run_script = |script| {
+        chain.supervisor().stop_all().unwrap();
+        let mut command = Command::new("sh");
+        command
+            .args(["-c", script])
+            .env("BACKUP", backup.path())
+            .env("CHAIN", chain.get_path(""));
+        assert!(command.status().unwrap().success());
+    };
+    run_script(r#"cp -a "$CHAIN"/* "$BACKUP""#);
+    chain.run_command("recover resume");
+    chain.start_all();
+    let receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 5000));
+
+    run_script(r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#);
+    chain.run_command("recover resume");
+    chain.start_all();
+    chain.assert_credits(payee, &[1]);
+    chain.verify_receipt(&receipt);
+    fs::write(
+        chain.get_path("second.json"),
+        chain.run_client("checkpoint"),
+    )
+    .unwrap();
+    chain.assert_refusal(
+        "verify receipt.json --genesis genesis.json --checkpoint second.json",
+        "epoch 2",
+    );
+}
+
+#[test]
+fn recovery_follows_an_applied_start_that_no_disk_or_archive_holds() {
+    let chain = Chain::start(ChainSpec::for_test_chain(11, 2, 1));
+    archive_payment(&chain, 1);
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Indexer));
+    for epoch in [2, 3] {
+        chain.wipe_disks(&chain.list_all_replicas());
+        let output = chain.run_command("recover resume");
+        assert!(
+            output.contains(&format!("ready for epoch {epoch}")),
+            "{output}"
+        );
+    }
+    chain.start_all();
+    archive_payment(&chain, 20);
+    chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20]);
+}
+
+#[test]
+fn fork_beyond_the_end_of_its_epoch_is_listed() {
+    let chain = Chain::start(ChainSpec::for_test_chain(12, 2, 5));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let replicas = chain.list_all_replicas();
+    chain.back_up_disks(&replicas);
+    let directory = chain.deployment().directory.display();
+    chain.run_client(&format!(
+        "reconfigure --deployment {directory} --remove-validator 4"
+    ));
+    let get_status = || parse_json(&chain.run_client("status --json"));
+    wait_until("epoch 2 starts", || get_status()["epoch"] == 2);
+    let end_height = get_status()["master_height"].as_u64();
+    chain.settle_payment(payer, payee, 1);
+    chain.supervisor().stop_all().unwrap();
+    let validator = chain.list_nodes(RoleKind::Verifier)[0];
+    (chain
+        .supervisor()
+        .copy_data(validator, &chain.get_path("original")))
+    .unwrap();
+
+    chain.restore_disks(&replicas);
+    for name in ["members.json", "checkpoint.json"] {
+        fs::remove_file(chain.get_path(name)).ok();
+    }
+    rubicon_deploy::confirm_start(chain.deployment(), &replicas).unwrap();
+    let forked = [replicas, chain.list_nodes(RoleKind::Gateway)].concat();
+    chain.start_nodes(&forked);
+    wait_until("the fork passes the end of epoch 1", || {
+        forked.iter().all(|&node| chain.is_ready(node))
+            && get_status()["master_height"].as_u64() > end_height
+    });
+    chain.settle_payment(payer, payee, 500);
+    chain.supervisor().stop_all().unwrap();
+
+    let report = parse_json(&chain.run_command("recover inspect --json --disk original"));
+    let branch = find_source(&report, "original")["branches"][0]
+        .as_str()
+        .unwrap();
+    chain.run_command(&format!(
+        "recover propose --plan plan --disk original --branch {branch} --drop-final-blocks"
+    ));
+    assert_eq!(list_dropped_amounts(&chain, "plan"), [500]);
+}
