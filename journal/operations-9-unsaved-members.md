@@ -4,10 +4,8 @@
 
 **Symptom.** A gateway's disk was full while both collators were replaced. After space had returned, it restarted without `members.json` or a checkpoint, and stayed unready.
 
-**Cause.** It recorded a membership as saved before it wrote the files.
+**Cause.** It recorded a membership as saved before it wrote the files. The other roles also wrote only once per change.
 
-**Fix.** It repeats the write with each master block until that succeeds. It costs nothing.
+**Fix.** Every role uses `save_changes`, which repeats a failed write each second. It costs nothing.
 
-**Open.** The other roles still write `members.json` only when the topology changes.
-
-**Test.** `failed_save_is_repeated`, in `rubicon/src/roles/gateway.rs`.
+**Test.** `failed_save_is_repeated`, in `rubicon-node`.

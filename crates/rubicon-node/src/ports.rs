@@ -15,7 +15,7 @@ use rubicon_types::Topology;
 use tokio::{net::TcpListener, sync::watch};
 use tonic::service::Routes;
 
-use crate::{MembersFile, NodeSetup};
+use crate::{MembersFile, NodeSetup, save_changes};
 
 impl NodeSetup {
     /// The `members.json` of this process's deployment directory.
@@ -33,16 +33,12 @@ impl NodeSetup {
         let peer_address = self.peer_listen_address;
         let network = Network::bind(runtime, identity, &self.topology, peer_address)
             .with_context(|| format!("peer_listen_address: cannot listen on {peer_address}"))?;
-        let (mut topologies, file) = (network.watch_topology(), self.create_members_file());
-        let task_runtime = runtime.clone();
-        runtime.spawn("members_file", async move {
-            while topologies.changed().await.is_ok() {
-                let (topology, file) = (topologies.borrow().clone(), file.clone());
-                task_runtime
-                    .run_blocking(move || file.save_topology(&topology))
-                    .await;
-            }
-        });
+        let file = self.create_members_file();
+        let save = move |topology: &Arc<Topology>| {
+            (topology.get_membership()).map_or(Ok(()), |members| file.write_membership(members))
+        };
+        let task = save_changes(runtime.clone(), network.watch_topology(), save);
+        runtime.spawn("members_file", task);
         Ok(network)
     }
 
