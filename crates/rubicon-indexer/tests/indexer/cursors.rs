@@ -72,3 +72,23 @@ async fn cursor_above_a_current_tip_is_dropped() {
         assert_eq!(error.resume_point.unwrap().height, 0);
     }
 }
+
+#[tokio::test]
+async fn resume_point_keeps_the_entries_before_the_retention_window() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    for _ in 0..2 {
+        chain.time_ms += 7_200_000;
+        chain.submit_payment(0, create_transfers(&[(1, 10)]));
+        chain.run_ticks(4);
+    }
+    chain.cluster.archive_and_prune().await;
+    let mut config = chain.cluster.create_config(directory.path());
+    config.retention = Some(std::time::Duration::from_secs(3600));
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let page = client.get_statement(&create_statement_request(1)).await;
+    let mut cursor = page.unwrap().next_cursor.to_vec();
+    // The cursor ends with the hash of its block.
+    *cursor.last_mut().unwrap() ^= 1;
+    let error = read_amounts(&client, &cursor).await.unwrap_err();
+    assert_eq!(error.resume_point.unwrap().height, 4);
+}
