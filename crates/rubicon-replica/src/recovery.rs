@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use rubicon_engine::{Application, ShardState};
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalTip;
+use rubicon_store::StoreError;
 
 use crate::{
     blocks::{BlockStore, ReadError},
@@ -48,6 +49,8 @@ async fn load_newest_snapshot<A: Application>(shard: &Arc<BlockStore<A>>) -> Opt
                     .compute(Priority::Critical, move || decode_snapshot(&bytes))
                     .await
             }
+            // The snapshot may be intact. The store has failed, and the process is stopping.
+            Err(StoreError::Io { .. }) => std::future::pending().await,
             Err(error) => Err(error.to_string()),
         };
         match result {

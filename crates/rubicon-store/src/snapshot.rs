@@ -58,13 +58,15 @@ impl Store {
     ///
     /// # Errors
     ///
-    /// Returns [`StoreError::SnapshotNotFound`] or [`StoreError::SnapshotDamaged`].
+    /// Returns [`StoreError::SnapshotNotFound`], [`StoreError::SnapshotDamaged`] or an I/O error,
+    /// which fails the store.
     pub async fn read_snapshot(&self, shard: u8, height: u64) -> Result<Bytes> {
         let read = move |shared: &StoreState| {
             let name = FileName::Snapshot { shard, height }.to_string();
             let file = shared.open_file(&name)?;
             let file = file.ok_or(StoreError::SnapshotNotFound { shard, height })?;
-            let file_bytes = file.get_length().with_context("stat", &name)?;
+            let file_bytes = (file.get_length().with_context("stat", &name))
+                .map_err(|error| shared.fail(error))?;
             let payload_length = (file_bytes as usize).saturating_sub(CHECKSUM_BYTES);
             let mut payload =
                 shared.read_file(&*file, &name, 0, payload_length + CHECKSUM_BYTES)?;

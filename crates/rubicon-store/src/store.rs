@@ -248,8 +248,8 @@ impl Store {
     ///
     /// # Errors
     ///
-    /// Returns [`StoreError::Pruned`], [`StoreError::Damaged`] or an I/O error. For a record that was
-    /// appended after the store had stopped, it returns the reason of the stop.
+    /// Returns [`StoreError::Pruned`], [`StoreError::Damaged`] or an I/O error, which fails the store.
+    /// For a record that was appended after the store had stopped, it returns the reason of the stop.
     pub fn read(&self, location: Location) -> impl Future<Output = Result<Bytes>> + Send + use<> {
         let shared = self.shared.clone();
         async move {
@@ -381,11 +381,12 @@ impl StoreState {
         }
     }
 
-    /// Returns `None` if the file does not exist.
+    /// Returns `None` if the file does not exist. Any other error fails the store, because its users
+    /// would take the intact content for lost.
     pub fn open_file(&self, name: &str) -> Result<Option<Arc<dyn DiskFile>>> {
         match self.disk.open_file(name).with_context("open", name) {
             Err(error) if error.is_file_not_found() => Ok(None),
-            result => result.map(Some),
+            result => result.map(Some).map_err(|error| self.fail(error)),
         }
     }
 

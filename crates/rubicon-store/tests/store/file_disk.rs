@@ -67,3 +67,29 @@ async fn records_and_snapshots_are_visible_to_a_reader_and_after_reopening() {
         assert_eq!(store.read_snapshot(3, 9).await.unwrap(), large_payload);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn file_that_cannot_be_opened_fails_the_store() {
+    for prefix in ["snapshot.v1.", "log.v1."] {
+        let directory = tempfile::tempdir().unwrap();
+        let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+        let (runtime, config) = (Runtime::for_tokio(1), StoreConfig::default());
+        let (store, _) = Store::open(runtime, disk.clone(), CHAIN_ID, config).unwrap();
+        let location = commit_records(&store, 0..1).await[0].1;
+        write_snapshot(&store, 1).await.unwrap();
+        let names = rubicon_store::Disk::list_files(&*disk).unwrap();
+        let name = names.iter().find(|name| name.starts_with(prefix)).unwrap();
+        // A link to itself gives `ELOOP`, even to root.
+        let path = directory.path().join(name);
+        std::fs::remove_file(&path).unwrap();
+        std::os::unix::fs::symlink(name, &path).unwrap();
+        let results = [store.read_snapshot(3, 1).await, store.read(location).await];
+        assert!(
+            results
+                .iter()
+                .any(|result| matches!(result, Err(StoreError::Io { .. })))
+        );
+        assert!(store.delete_snapshot(3, 1).await.is_err(), "{name}");
+        assert!(store.watch_failure().borrow().is_some(), "{name}");
+    }
+}
