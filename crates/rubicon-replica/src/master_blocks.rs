@@ -115,7 +115,7 @@ pub(crate) async fn keep_master_blocks(process: Arc<Process>) {
             }
         }
         if is_scrub {
-            timer.finish_scrub();
+            timer.finish_scrub(!needs_sync);
         }
         // The store reports its own failure, and the process then stops.
         if needs_sync && process.store.sync().await.is_err() {

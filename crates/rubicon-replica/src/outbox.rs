@@ -66,7 +66,7 @@ pub(crate) async fn repair_outbox(
             let min_age_blocks = u64::from(is_periodic) * MIN_SCRUB_AGE_BLOCKS;
             timer.start_scrub();
             let missing_slice = keep_outgoing_slices(shard, PassKind::Scrub, min_age_blocks).await;
-            timer.finish_scrub();
+            timer.finish_scrub(shard.status.borrow().has_outgoing_slices);
             missing_slice
         } else if !was_complete {
             keep_outgoing_slices(shard, PassKind::Fetch, 0).await

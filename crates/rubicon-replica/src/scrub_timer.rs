@@ -39,9 +39,10 @@ impl<'a> ScrubTimer<'a> {
         self.damaged_record_count = self.process.store.count_damaged_records();
     }
 
-    pub fn finish_scrub(&mut self) {
+    /// `is_local` is false if the scrub may have waited for peers, so that its duration overstates its cost.
+    pub fn finish_scrub(&mut self, is_local: bool) {
         let now_ms = self.process.runtime.monotonic_ms();
-        let pause_ms = (now_ms - self.started_at_ms) * PAUSE_FACTOR;
+        let pause_ms = (now_ms - self.started_at_ms) * if is_local { PAUSE_FACTOR } else { 1 };
         self.due_at_ms = now_ms + pause_ms.clamp(MIN_PAUSE_MS, MAX_PAUSE_MS);
     }
 }

@@ -9,7 +9,7 @@ use std::{
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_engine::{Application, InboundSlice, Segment, SliceContent};
 use rubicon_shard::MissingSlice;
-use rubicon_types::{Header, NodeId, ShardId, Slice};
+use rubicon_types::{Header, MonotonicMs, NodeId, ShardId, Slice};
 
 use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
@@ -23,6 +23,7 @@ use crate::{
 const LOCAL_FINALITY_TIMEOUT: Duration = Duration::from_millis(100);
 /// The hedge delay grows to this multiple, so that a slow link is not flooded with copies.
 const MAX_HEDGE_FACTOR: u32 = 4;
+const ARCHIVE_RETRY_DELAY_MS: u64 = 2_000;
 
 /// Loads the inbound slices of one shard.
 pub(crate) struct SliceLoader<A: Application> {
@@ -83,8 +84,12 @@ pub(crate) async fn load_segment<A: Application>(
         events: FuturesUnordered::new(),
         busy_peers: BTreeSet::new(),
     };
-    let mut round = 0;
+    let (mut round, mut archive_request_at_ms) = (0, MonotonicMs::ZERO);
     while load.missing_count > 0 {
+        if round == MAX_HEDGE_FACTOR && runtime.monotonic_ms() >= archive_request_at_ms {
+            archive_request_at_ms = runtime.monotonic_ms() + ARCHIVE_RETRY_DELAY_MS;
+            load.request_archived_slices();
+        }
         if round > 1
             && let Some(missing) = load.find_missing_slice()
         {
@@ -233,6 +238,25 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
             source_block: Some((header.shard, header.height)),
             master_height: self.master_height,
         })
+    }
+
+    /// Asks the archivers for each missing slice without a reachable provider. A running provider repairs its own copy.
+    fn request_archived_slices(&self) {
+        let (shard, process) = (self.shard, &self.shard.process);
+        for (index, &header) in self.headers.iter().enumerate() {
+            let providers = &process.peers.get_holders(header.shard).providers;
+            if self.slices[index].is_none()
+                && !providers
+                    .iter()
+                    .any(|peer| process.network.is_reachable(*peer))
+            {
+                let fetch = fetch_archived_slice(shard, self.master_height, header, shard.id);
+                self.deliver_slice(
+                    index,
+                    fetch.map(|slice| Slice::decode(slice?.bytes.into()).ok()),
+                );
+            }
+        }
     }
 
     fn start_round(&mut self, round: u32) {

@@ -391,7 +391,7 @@ impl<A: Application> HistoryKeeper<A> {
         }
     }
 
-    /// Starts the repair that is due, in place of any other.
+    /// Starts the repair that is due, in place of any that does not cover it.
     fn update_repair(&mut self, usage: DiskUsage) {
         self.update_unverified_height();
         let has_full_peer = (self.shards.values())
@@ -405,7 +405,9 @@ impl<A: Application> HistoryKeeper<A> {
             false => (is_awaited || repeats_scrubs).then_some(RepairKind::PacedScrub),
         };
         let due = self.find_due_repair(scrub_kind);
-        if due.as_ref() == self.repair.as_ref().map(|running| &running.repair) {
+        if let (Some(running), Some(due)) = (&self.repair, &due)
+            && running.repair.narrow_ranges(due)
+        {
             return;
         }
         self.repair = due.map(|repair| {
@@ -448,7 +450,7 @@ impl<A: Application> HistoryKeeper<A> {
             };
             ranges.insert(shard.id, range);
         }
-        Some(Repair { kind, ranges })
+        Some(Repair::new(kind, ranges))
     }
 
     /// The floors of the other synced verifiers of `shard`, once they and this process are a quorum.
@@ -470,7 +472,8 @@ impl<A: Application> HistoryKeeper<A> {
     /// Returns whether the repair has changed what this process reports.
     fn finish_repair(&mut self, floor_heights: Option<FloorHeights>) -> bool {
         let running = self.repair.take().expect("a repair was running");
-        let (Some(floor_heights), Repair { kind, ranges }) = (floor_heights, running.repair) else {
+        let (kind, ranges) = (running.repair.kind, running.repair.get_ranges());
+        let Some(floor_heights) = floor_heights else {
             return false;
         };
         let is_incomplete = |(shard, height): &(&ShardId, &u64)| {
@@ -545,15 +548,10 @@ impl<A: Application> HistoryKeeper<A> {
     }
 
     fn start_floor_job(&mut self) {
-        let repair = Repair {
-            kind: RepairKind::Copy,
-            ranges: self.list_retracted_ranges(),
-        };
-        let floor_heights = repair
-            .ranges
-            .keys()
-            .map(|id| self.coverage.get_floor_height(*id));
+        let ranges = self.list_retracted_ranges();
+        let floor_heights = ranges.keys().map(|id| self.coverage.get_floor_height(*id));
         let start_height = floor_heights.max().unwrap_or(0);
+        let repair = Repair::new(RepairKind::Copy, ranges);
         let job = repair.restore_blocks(self.process.clone(), self.shards.clone(), start_height);
         let delay = self.process.runtime.sleep(SCRUB_DELAY);
         self.floor_job = Some(delay.then(|()| job).boxed());

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use rubicon_engine::Application;
 use rubicon_master::CertifiedHeader;
 use rubicon_runtime::Priority;
@@ -41,16 +42,43 @@ pub(super) struct RepairRange {
 }
 
 /// One pass over some shards' blocks, newest first.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub(super) struct Repair {
     pub kind: RepairKind,
-    pub ranges: BTreeMap<ShardId, RepairRange>,
+    /// Clones share them, so that a running pass skips what has been archived since its start.
+    ranges: Arc<Mutex<BTreeMap<ShardId, RepairRange>>>,
 }
 
 /// For each shard, the master height above which every block of a [`Repair`] is durable here.
 pub(super) type FloorHeights = BTreeMap<ShardId, u64>;
 
 impl Repair {
+    pub fn new(kind: RepairKind, ranges: BTreeMap<ShardId, RepairRange>) -> Self {
+        let ranges = Arc::new(Mutex::new(ranges));
+        Self { kind, ranges }
+    }
+
+    pub fn get_ranges(&self) -> BTreeMap<ShardId, RepairRange> {
+        self.ranges.lock().clone()
+    }
+
+    /// Takes the ranges of `due` if that has the same kind and covers no further block. Returns whether it did.
+    pub fn narrow_ranges(&self, due: &Self) -> bool {
+        let (due_ranges, mut ranges) = (due.get_ranges(), self.ranges.lock());
+        let is_covered = |(shard, due): (&ShardId, &RepairRange)| {
+            ranges.get(shard).is_some_and(|range| {
+                range.min_height <= due.min_height
+                    && range.required_height <= due.required_height
+                    && range.required_height.is_some() == due.required_height.is_some()
+            })
+        };
+        let is_narrower = self.kind == due.kind && due_ranges.iter().all(is_covered);
+        if is_narrower {
+            *ranges = due_ranges;
+        }
+        is_narrower
+    }
+
     /// Restores the blocks from master block `start_height` down. Returns `None` if the store has failed.
     pub async fn restore_blocks<A: Application>(
         self,
@@ -64,7 +92,7 @@ impl Repair {
             let is_required =
                 |range: &RepairRange| range.required_height.is_some_and(|floor| height > floor);
             let may_fetch = |range: &RepairRange| range.required_height < Some(height);
-            let mut ranges = self.ranges.clone();
+            let mut ranges = self.get_ranges();
             ranges.retain(|shard, range| {
                 height > range.min_height
                     && (is_required(range) || !floor_heights.contains_key(shard))
@@ -104,10 +132,16 @@ impl Repair {
             }
         }
         process.store.sync().await.ok()?;
-        for (&shard, range) in &self.ranges {
-            floor_heights.entry(shard).or_insert(range.min_height);
-        }
-        Some(floor_heights)
+        let get_floor_height = |(shard, range): (ShardId, RepairRange)| {
+            let missing_height = floor_heights.get(&shard).copied().unwrap_or(0);
+            (shard, missing_height.max(range.min_height))
+        };
+        Some(
+            self.get_ranges()
+                .into_iter()
+                .map(get_floor_height)
+                .collect(),
+        )
     }
 
     /// Returns `None` unless the log has an intact copy of the block, or `may_fetch` and a peer sends one.

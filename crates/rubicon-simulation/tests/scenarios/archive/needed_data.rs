@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use rubicon_archive::protocol::ArchiveProgress;
 use rubicon_client::proto::{MasterSummary, PaymentStatus};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_simulation::{
@@ -10,7 +11,7 @@ use rubicon_simulation::{
     PaymentIndex, run_scenario,
 };
 use rubicon_store::{Disk, Store};
-use rubicon_types::{Address, ShardId, derive_account_key};
+use rubicon_types::{Address, ShardId, derive_account_key, encode};
 
 use super::*;
 use crate::{SOURCE, assert_event, epochs::change_epoch, sync::wait_until_ready, wait_for_answer};
@@ -299,5 +300,61 @@ fn verifiers_that_all_lack_a_floor_keep_their_unarchived_blocks() {
         }
         directory.start_archiver(cluster, 0);
         directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn acknowledgements_of_another_shard_do_not_restart_a_scrub() {
+    let parameters = ChainParameters {
+        verifiers_per_validator: 1,
+        disk_budgets_bytes: vec![ChainParameters::SMALL_DISK_BUDGET_BYTES],
+        ..create_parameters(1)
+    };
+    run_scenario(8, parameters, async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        submit_old_payment(cluster, 40).await;
+        let (_, network) = cluster.start_process(cluster.chain.topology.list_archivers()[0]);
+        let verifier = cluster.chain.list_verifiers(SOURCE)[0];
+        for block_index in 0..15 {
+            let progress = ArchiveProgress {
+                epoch: 1,
+                master_height: cluster.get_master_state().height - 1,
+                shards: [(DESTINATION, Default::default())].into(),
+                ..ArchiveProgress::default()
+            };
+            network.send(verifier, Channel::ArchiveProgress, encode(&progress).into());
+            if block_index == 3 {
+                assert!(damage_log(cluster, verifier, &get_recipient().0) > 0);
+            }
+            cluster.wait_for_blocks(1, 5_000).await;
+        }
+        let node = cluster.get_node(verifier).unwrap();
+        assert!(node.store.count_damaged_records() > 0);
+        assert_eq!(node.check_readiness(), Ok(()));
+    });
+}
+
+#[test]
+fn destination_reads_a_slice_from_the_archive_while_its_source_has_no_replica() {
+    let directory = ArchiveDirectory::new();
+    let parameters = ChainParameters {
+        validator_count: 5,
+        committee_size: 1,
+        verifiers_per_validator: 1,
+        ..create_parameters(1)
+    };
+    run_scenario(9, parameters, async |cluster| {
+        directory.start_archiver(cluster, 0);
+        stop_destination(cluster).await;
+        cluster.kill_node(cluster.chain.list_verifiers(DESTINATION)[0]);
+        submit_old_payment(cluster, 20).await;
+        let account_count = crate::get_header(cluster, DESTINATION).account_count;
+        for node in list_running_replicas(cluster, SOURCE) {
+            cluster.kill_node(node);
+        }
+        cluster.start_node(cluster.chain.list_verifiers(DESTINATION)[0]);
+        cluster.start_node(cluster.chain.list_collators(DESTINATION)[1]);
+        let is_credited = || crate::get_header(cluster, DESTINATION).account_count > account_count;
+        (cluster.wait_until("the credit is final", 20_000, is_credited)).await;
     });
 }
