@@ -6,6 +6,7 @@ mod cursors;
 mod damage;
 mod evidence;
 mod faults;
+mod known_issues;
 mod migration;
 mod rebuild;
 mod statements;

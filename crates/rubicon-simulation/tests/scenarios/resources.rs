@@ -15,10 +15,10 @@ use crate::sync::{execute_largest_payments, wait_for_pruning, wait_until_ready};
 use crate::{DESTINATION, SOURCE, create_pruning_parameters, warm_up};
 
 /// The kinds of log records in `rubicon-replica`'s `archive.rs`.
-const BLOCK_KIND: u8 = 17;
+pub const BLOCK_KIND: u8 = 17;
 const SLICE_KIND: u8 = 19;
 
-fn list_records(cluster: &Cluster, id: NodeId, kind: u8, shard: ShardId) -> Vec<RecordKey> {
+pub fn list_records(cluster: &Cluster, id: NodeId, kind: u8, shard: ShardId) -> Vec<RecordKey> {
     let disk = Arc::new(cluster.get_disk(id).fork_durable());
     let (_, records) = Store::open_read_only(disk, cluster.chain.chain_id).unwrap();
     let keys = records.into_iter().map(|(key, _)| key);

@@ -1,10 +1,10 @@
 //! Expected failures for the README's known issues. Each test drops its chain before the last
 //! assertion, because a panic would keep the chain's directory.
 
-use std::fs;
+use std::{fs, process::Command, thread, time::Duration};
 
 use rubicon_client::get_unix_time_ms;
-use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_deploy::{ChainSpec, PortReservations, RoleKind};
 use rubicon_types::ShardId;
 
 use crate::{
@@ -115,5 +115,118 @@ fn list_of_dropped_payments_cannot_change_after_the_approval() {
     assert!(
         !is_accepted,
         "a plan whose dropped_payments.jsonl changed after its approval is applied"
+    );
+}
+
+/// Returns a stopped chain whose archive has the start of epoch 2, but only older blocks than its parent.
+fn create_archive_without_a_parent(seed: u64, start_epoch: impl FnOnce(&Chain)) -> Chain {
+    let (chain, payer, payee) = start_chain(seed);
+    let get_archived_height =
+        || find_source(&chain.inspect_sources(), "archive")["tip"]["height"].as_u64();
+    wait_until("a block is archived", || get_archived_height() > Some(0));
+    chain.supervisor().stop_all().unwrap();
+    let run_script = |script| {
+        let status = Command::new("sh")
+            .args(["-c", script])
+            .current_dir(chain.get_path(""))
+            .status();
+        assert!(status.unwrap().success());
+    };
+    run_script("cp -a archive backup");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 20);
+    start_epoch(&chain);
+    chain.settle_payment(payer, payee, 300);
+    let chain_id = chain.deployment().genesis.compute_chain_id();
+    let [source, destination] =
+        ["archive", "backup"].map(|name| chain.get_path(format!("{name}/{chain_id}/epoch-2")));
+    wait_until("the start is archived", || source.join("start").exists());
+    chain.supervisor().stop_all().unwrap();
+    chain.wipe_disks(
+        &[
+            chain.list_all_replicas(),
+            chain.list_nodes(RoleKind::Indexer),
+        ]
+        .concat(),
+    );
+    assert!(can_restore_backup(&chain));
+    fs::create_dir(&destination).unwrap();
+    fs::copy(source.join("start"), destination.join("start")).unwrap();
+    chain
+}
+
+fn can_restore_backup(chain: &Chain) -> bool {
+    let report = chain.run_command("recover inspect --archive backup");
+    assert!(report.contains("restores to:"), "{report}");
+    !report.contains("restores to: nothing")
+}
+
+/// known-23, operations-12: a recovery never goes below a reconfiguration's start that a source holds.
+#[test]
+#[should_panic(expected = "an epoch start ahead of the archived blocks prevents any recovery")]
+fn archive_restores_although_an_epoch_start_is_ahead_of_its_blocks() {
+    let is_restorable = can_restore_backup(&create_archive_without_a_parent(24, |chain| {
+        chain.run_client("reconfigure --deployment . --collators 0=1,0");
+    }));
+    assert!(
+        is_restorable,
+        "an epoch start ahead of the archived blocks prevents any recovery"
+    );
+}
+
+/// upgrade-6: a gateway learns of new collators only from the collators and indexers that it knows.
+#[test]
+#[should_panic(expected = "a gateway that missed the replacement of every collator is unready")]
+fn gateway_without_an_indexer_finds_replaced_collators() {
+    let chain = Chain::start(ChainSpec {
+        indexer_count: 0,
+        ..ChainSpec::for_test_chain(25, 1, 1)
+    });
+    let gateways = chain.list_nodes(RoleKind::Gateway);
+    let (first_port, _ports) = PortReservations::reserve_range(12).unwrap();
+    let output = chain.run_command(&format!(
+        "join . --name new --collators 2 --address 127.0.0.1 --first-port {first_port} --cores 2"
+    ));
+    let request_path = output.split_whitespace().last().unwrap();
+    let mut host = create_command(&chain.get_path(""), "host . --name new")
+        .spawn()
+        .unwrap();
+    let url = chain.deployment().get_gateway_url().unwrap();
+    let is_replaced = is_successful(
+        &chain,
+        &format!(
+            "reconfigure --deployment . --add {request_path} --remove-collator 0,1 --api {url}"
+        ),
+    );
+
+    // The gateway restarts on a host that has only the files of the genesis.
+    chain.kill_nodes(&gateways);
+    let copy = "mkdir old && cp -a --parents genesis.json topology.json nodes/gateway-0/key nodes/gateway-0/config.toml old";
+    let status = Command::new("sh")
+        .args(["-c", copy])
+        .current_dir(chain.get_path(""))
+        .status();
+    let mut gateway = create_command(
+        &chain.get_path(""),
+        "gateway --config old/nodes/gateway-0/config.toml",
+    )
+    .spawn()
+    .unwrap();
+    let is_ready = (0..100).any(|_| {
+        thread::sleep(Duration::from_millis(100));
+        chain.is_ready(gateways[0])
+    });
+    let exit_statuses = [&mut host, &mut gateway].map(|process| {
+        let exit_status = process.try_wait().unwrap();
+        process.kill().unwrap();
+        process.wait().unwrap();
+        exit_status
+    });
+    assert!(is_replaced && status.unwrap().success());
+    assert_eq!(exit_statuses, [None; 2]);
+    drop(chain);
+    assert!(
+        is_ready,
+        "a gateway that missed the replacement of every collator is unready after 10 s"
     );
 }

@@ -83,7 +83,7 @@ impl Fixture {
     }
 
     /// Creates `count` empty blocks after the head. Different values of `time_ms` give different chains.
-    fn create_blocks(&self, count: u64, time_ms: u64) -> Vec<Checkpoint> {
+    pub fn create_blocks(&self, count: u64, time_ms: u64) -> Vec<Checkpoint> {
         let mut parent = self.get_state();
         let create_child = |_| {
             let block = self.create_block_at(&parent, parent.height + 1, time_ms, Vec::new());

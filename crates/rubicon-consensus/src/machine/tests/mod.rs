@@ -4,6 +4,7 @@
 mod epoch_changes;
 mod fixture;
 mod followers;
+mod known_issues;
 mod late_blocks;
 mod leader_changes;
 mod one_block;

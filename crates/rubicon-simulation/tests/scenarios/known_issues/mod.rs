@@ -2,6 +2,7 @@
 
 mod byzantine;
 mod congestion;
+mod latency;
 mod overload;
 mod restarts;
 mod retention;
@@ -22,4 +23,22 @@ async fn poll_until(
         cluster.sleep_ms(20).await;
     }
     true
+}
+
+/// Whether a new master block becomes final within `timeout_ms`.
+async fn resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
+    let start_ms = cluster.runtime.now_ms();
+    poll_until(cluster, timeout_ms, || {
+        cluster.get_master_state().time_ms > start_ms
+    })
+    .await
+}
+
+/// Whether `SOURCE` gets two more final blocks within `timeout_ms`.
+async fn shard_resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
+    let height = cluster.get_height(crate::SOURCE) + 2;
+    poll_until(cluster, timeout_ms, || {
+        cluster.get_height(crate::SOURCE) >= height
+    })
+    .await
 }

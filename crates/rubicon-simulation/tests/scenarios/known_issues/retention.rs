@@ -1,9 +1,18 @@
 //! Logs that keep too much or too little.
 
-use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
+use rubicon_admission::PaymentQuery;
+use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::Action;
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
-use crate::{DESTINATION, SOURCE, create_pruning_parameters, warm_up};
+use crate::{
+    DESTINATION, SOURCE,
+    admission::get_admission,
+    create_pruning_parameters,
+    resources::{BLOCK_KIND, list_records},
+    wait_for_answer, warm_up,
+};
 
 /// known-18: a trace needs the block's inbound slices, which their sources prune independently.
 #[test]
@@ -68,5 +77,69 @@ fn log_stays_within_its_budget_while_a_shard_is_stopped() {
             .list_collators(DESTINATION)
             .into_iter()
             .for_each(|id| cluster.start_node(id));
+    });
+}
+
+/// core-1: a log keeps every attempt at a height until that height is final.
+#[test]
+#[should_panic(expected = "without a committee's quorum, the log grew")]
+fn log_stops_growing_while_a_committee_lacks_its_quorum() {
+    let parameters = ChainParameters {
+        validator_count: 7,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        cluster.stop_traffic();
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.start_fault(&verifiers[2..], Fault::Kill, 100_000);
+        let count_blocks = || list_records(cluster, verifiers[0], BLOCK_KIND, SOURCE).len();
+        cluster.sleep_ms(30_000).await;
+        let (height, block_count) = (cluster.get_height(SOURCE), count_blocks());
+        cluster.sleep_ms(60_000).await;
+        assert_eq!(cluster.get_height(SOURCE), height);
+        let added_count = count_blocks() - block_count;
+        assert!(
+            added_count <= 3,
+            "without a committee's quorum, the log grew by {added_count} blocks of one height"
+        );
+    });
+}
+
+/// known-4: a small disk budget prunes blocks within the collators' window of 90 s.
+#[test]
+#[should_panic(expected = "a result that is 60 s old is unavailable")]
+fn recent_result_survives_pruning() {
+    run_scenario(1, create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let content = cluster.create_content(
+            key,
+            Action::SetForwarding {
+                target: key.address(),
+                share_basis_points: 0,
+            },
+        );
+        wait_for_answer(
+            cluster,
+            cluster.submit_content(&content, key),
+            PaymentStatus::Settled,
+            5_000,
+        )
+        .await;
+        let query = PaymentQuery::Payment(cluster.sign_content(&content, key));
+        let prove_status = async || {
+            get_admission(cluster)
+                .prove_status(&query)
+                .await
+                .map(|result| result.status())
+        };
+        assert_eq!(prove_status().await, Ok(PaymentStatus::Debited));
+        cluster.sleep_ms(60_000).await;
+        assert_eq!(
+            prove_status().await,
+            Ok(PaymentStatus::Debited),
+            "a result that is 60 s old is unavailable"
+        );
     });
 }
