@@ -7,18 +7,20 @@ use std::{
     time::Duration,
 };
 
+use async_trait::async_trait;
 use object_store::{
-    ClientOptions, ObjectStore, RetryConfig, StaticCredentialProvider,
+    ClientOptions, CredentialProvider, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AwsCredential},
     local::LocalFileSystem,
 };
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Result, s3_listing::ListingCheckConnector};
 
 /// Callers retry without limit and report each failure, so the client gives up early.
 const MAX_RETRY_COUNT: usize = 2;
-/// Allows for a snapshot of 1 GiB at 4 MiB/s.
+/// Includes the response's body. Allows for a snapshot of 1 GiB at 4 MiB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(256);
 
 /// The `[archive]` table of a configuration file.
@@ -91,7 +93,10 @@ impl S3Config {
             .with_allow_http(is_plain_http)
             .with_timeout(REQUEST_TIMEOUT);
         // Without a provider, the builder would fall back to the instance metadata service.
-        let provider = StaticCredentialProvider::new(self.read_credential()?);
+        let provider = CredentialFile {
+            last_credential: Mutex::new(Arc::new(self.read_credential()?)),
+            config: self.clone(),
+        };
         let builder = AmazonS3Builder::new()
             .with_credentials(Arc::new(provider))
             .with_endpoint(endpoint)
@@ -121,6 +126,27 @@ impl S3Config {
             secret_key: credentials.secret_access_key,
             token: credentials.session_token,
         })
+    }
+}
+
+/// Reads the file for each request, because a session token expires.
+#[derive(Debug)]
+struct CredentialFile {
+    config: S3Config,
+    /// Used while the file is unreadable, as during its replacement.
+    last_credential: Mutex<Arc<AwsCredential>>,
+}
+
+#[async_trait]
+impl CredentialProvider for CredentialFile {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        match self.config.read_credential() {
+            Ok(credential) => *self.last_credential.lock() = Arc::new(credential),
+            Err(error) => error.report_failure(),
+        }
+        Ok(Arc::clone(&self.last_credential.lock()))
     }
 }
 

@@ -22,6 +22,7 @@ pub mod protocol;
 mod reader;
 mod remote;
 mod s3_listing;
+mod s3_timeout;
 mod shard_blocks;
 mod snapshots;
 mod storage;

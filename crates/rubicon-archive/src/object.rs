@@ -48,16 +48,23 @@ impl Archive {
         if self.create_object(name, bytes.clone()).await? {
             return Ok(true);
         }
-        let Some(stored) = self.get_object(name).await? else {
-            let reason = format!("{name} can be neither created nor read");
-            return Err(ArchiveError::Unavailable(reason));
-        };
-        let Some(reason) = decode_object::<T>(&stored).err() else {
-            return Ok(false);
+        let reason = match self.get_object(name).await {
+            Ok(Some(stored)) => {
+                let Some(reason) = decode_object::<T>(&stored).err() else {
+                    return Ok(false);
+                };
+                self.create_object(&format!("damaged/{name}"), stored)
+                    .await?;
+                reason
+            }
+            Ok(None) => {
+                let reason = format!("{name} can be neither created nor read");
+                return Err(ArchiveError::Unavailable(reason));
+            }
+            Err(ArchiveError::Invalid { reason, .. }) => reason,
+            Err(error) => return Err(error),
         };
         tracing::error!(name, reason, "replacing a damaged archive object");
-        self.create_object(&format!("damaged/{name}"), stored)
-            .await?;
         self.replace_object(name, bytes).await?;
         Ok(true)
     }

@@ -36,6 +36,13 @@ pub struct ShardProgress {
 }
 
 impl ArchiveProgress {
+    /// The shards for which no snapshot leads to their height.
+    pub(crate) fn iter_unrestorable_shards(&self) -> impl Iterator<Item = ShardId> {
+        (self.shards.iter())
+            .filter(|(_, progress)| progress.replay_message_count.is_none())
+            .map(|(&shard, _)| shard)
+    }
+
     /// Rewinds to the part that no later epoch start can have dropped.
     fn rewind_to_latest_epoch(&mut self, verifier: &FinalityVerifier) {
         for approved in verifier.list_epoch_starts() {

@@ -18,7 +18,8 @@ pub struct ArchiverReport {
     pub master_height: u64,
     /// The number of master heights of which a block is neither archived nor on a replica.
     pub incomplete_height_count: u64,
-    /// Whether it is ready. The reason can name the storage, so clients do not get it.
+    /// Whether it is ready, or only awaits a snapshot.
+    /// The reason can name the storage, so clients do not get it.
     pub is_ready: bool,
 }
 

@@ -34,7 +34,7 @@ struct ReaderState<A> {
     genesis: Arc<Genesis>,
     chain_id: Hash,
     verifier: FinalityVerifier,
-    /// Whether a damaged epoch start or master block counts as missing.
+    /// Whether a damaged epoch start or block counts as missing.
     skips_damaged_objects: bool,
     /// Set once the epoch starts have been read.
     epochs_read: OnceCell<()>,
@@ -59,7 +59,7 @@ impl<A: Application> ArchiveReader<A> {
     }
 
     /// Like [`Self::clone_without_cache`]. With `skips_damaged_objects`, a damaged epoch start or
-    /// master block counts as missing, so a search continues past it.
+    /// block counts as missing, so a search continues past it.
     pub fn with_damage_policy(&self, skips_damaged_objects: bool) -> Self {
         let ReaderState {
             application,
@@ -313,10 +313,9 @@ impl<A: Application> ArchiveReader<A> {
         &self,
         header: &Header,
     ) -> Result<Option<Arc<Block<A::Executor>>>> {
-        let bytes = self.read_encoded_block(header).await?;
-        bytes
-            .map(|bytes| self.decode_block(header, &bytes))
-            .transpose()
+        let bytes = self.apply_damage_policy(self.read_encoded_block(header).await)?;
+        let block = bytes.map(|bytes| self.decode_block(header, &bytes));
+        self.apply_damage_policy(block.transpose())
     }
 
     /// The unverified encoding of the block with `header`.

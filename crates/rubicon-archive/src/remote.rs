@@ -5,13 +5,13 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use object_store::{GetOptions, path::Path};
+use object_store::{GetOptions, ObjectStoreExt, path::Path};
 use rubicon_network::{Channel, Network};
 use rubicon_types::{NodeId, Role, Topology, decode, encode};
 
 use crate::{
     Archive, ArchiveError, Result, import::IMPORT_EPOCH, object::MAX_OBJECT_BYTES,
-    storage::ignore_missing, stream::format_epoch_directory,
+    storage::classify_read, stream::format_epoch_directory,
 };
 
 const CHUNK_BYTES: u64 = 8 << 20;
@@ -139,19 +139,45 @@ async fn answer_request(archive: &Archive, request: ObjectRequest) -> Bytes {
     }
 }
 
+/// An object that is empty or has unreadable sectors is sent as empty, which the reader finds damaged.
 async fn read_chunk(archive: &Archive, name: &str, offset: u64) -> Result<Option<(u64, Bytes)>> {
+    let (store, path) = (archive.get_store()?, Path::from(name));
     let options = GetOptions::new().with_range(Some(offset..offset.saturating_add(CHUNK_BYTES)));
-    match ignore_missing(
-        archive
-            .get_store()?
-            .get_opts(&Path::from(name), options)
-            .await,
-    )? {
-        Some(response) => Ok(Some((response.meta.size, response.bytes().await?))),
-        None => Ok(None),
+    let read = async {
+        let response = store.get_opts(&path, options).await?;
+        Ok((response.meta.size, response.bytes().await?))
+    };
+    let result = classify_read(name, read.await);
+    let is_damaged = match result {
+        Ok(_) => false,
+        Err(ArchiveError::Invalid { .. }) => true,
+        // No range of an empty object is valid.
+        Err(_) => store.head(&path).await.is_ok_and(|meta| meta.size == 0),
+    };
+    match is_damaged {
+        true => Ok(Some((0, Bytes::new()))),
+        false => result,
     }
 }
 
 fn encode_response(result: Result<impl BorshSerialize>) -> Bytes {
     encode(&result.map_err(|error| error.to_string())).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::memory::InMemory;
+    use rubicon_types::Hash;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn empty_object_is_sent_and_is_no_outage() {
+        let archive = Archive::from_store(Arc::new(InMemory::new()), Hash::ZERO);
+        archive.create_object("name", Bytes::new()).await.unwrap();
+        assert_eq!(
+            read_chunk(&archive, "name", 0).await,
+            Ok(Some((0, Bytes::new())))
+        );
+    }
 }

@@ -12,6 +12,8 @@ use object_store::{
 };
 use quick_xml::events::Event;
 
+use crate::s3_timeout::add_response_timeout;
+
 const ROOT_ELEMENT: &str = "ListBucketResult";
 
 #[derive(Debug)]
@@ -20,7 +22,9 @@ pub(crate) struct ListingCheckConnector;
 impl HttpConnector for ListingCheckConnector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         let client = ReqwestConnector::default().connect(options)?;
-        Ok(HttpClient::new(ListingCheckService(client)))
+        Ok(HttpClient::new(ListingCheckService(add_response_timeout(
+            client,
+        ))))
     }
 }
 

@@ -1,6 +1,10 @@
 //! The operations on one chain's objects. Names are relative to the chain's prefix.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    error::Error,
+    io,
+    sync::{Arc, OnceLock},
+};
 
 use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, PutMode, path::Path, prefix::PrefixStore};
@@ -46,10 +50,9 @@ impl Archive {
     pub(crate) async fn get_object(&self, name: &str) -> Result<Option<Bytes>> {
         match &self.0 {
             Backend::Store(_) | Backend::Deferred(_) => {
-                match ignore_missing(self.get_store()?.get(&Path::from(name)).await)? {
-                    Some(response) => Ok(Some(response.bytes().await?)),
-                    None => Ok(None),
-                }
+                let store = self.get_store()?;
+                let read = async { store.get(&Path::from(name)).await?.bytes().await };
+                classify_read(name, read.await)
             }
             Backend::Archivers(remote) => remote.get_object(name).await,
         }
@@ -138,11 +141,25 @@ impl Archive {
     }
 }
 
-pub(crate) fn ignore_missing<T>(result: object_store::Result<T>) -> Result<Option<T>> {
+/// Separates a missing or damaged object `name` from an outage of the storage.
+pub(crate) fn classify_read<T>(name: &str, result: object_store::Result<T>) -> Result<Option<T>> {
     match result {
         Err(object_store::Error::NotFound { .. }) => Ok(None),
+        Err(error) if is_media_error(&error) => Err(ArchiveError::new_invalid(
+            format!("archive object {name}"),
+            error,
+        )),
         result => Ok(Some(result?)),
     }
+}
+
+/// Whether a file system has reported a bad sector or a failed checksum.
+fn is_media_error(error: &(dyn Error + 'static)) -> bool {
+    // EIO, EBADMSG and EUCLEAN on Linux.
+    const ERROR_CODES: [i32; 3] = [5, 74, 117];
+    std::iter::successors(Some(error), |&error| error.source())
+        .filter_map(|error| error.downcast_ref::<io::Error>()?.raw_os_error())
+        .any(|code| ERROR_CODES.contains(&code))
 }
 
 #[cfg(test)]
@@ -200,6 +217,28 @@ mod tests {
         let body = "<?xml version='1.0'?>\n<ListBucketResult xmlns='urn:s3'></ListBucketResult>";
         let archive = open_mock_archive(200, body).await;
         assert_eq!(archive.list_objects("a").await, Ok(Vec::new()));
+    }
+
+    #[test]
+    fn bad_sector_is_damage_and_other_read_errors_are_outages() {
+        let classify_code = |code| {
+            let source = io::Error::from_raw_os_error(code).into();
+            classify_read::<()>(
+                "name",
+                Err(object_store::Error::Generic {
+                    store: "test",
+                    source,
+                }),
+            )
+        };
+        assert!(matches!(
+            classify_code(5),
+            Err(ArchiveError::Invalid { .. })
+        ));
+        assert!(matches!(
+            classify_code(13),
+            Err(ArchiveError::Unavailable(_))
+        ));
     }
 
     #[tokio::test]

@@ -24,6 +24,7 @@ use crate::{
 };
 
 mod backups;
+mod s3;
 
 const SHARD: ShardId = ShardId(0);
 

@@ -71,6 +71,7 @@ impl ArchiveScanner {
         shards: ShardSet,
         heights: RangeInclusive<u64>,
     ) -> Result<Self> {
+        let reader = reader.with_damage_policy(true);
         let progress = reader.read_progress().await?;
         let archived_heights = shards.iter().map(|shard| progress[shard.index()]);
         let last_master_height = archived_heights.min().unwrap_or(0);
@@ -93,6 +94,7 @@ impl ArchiveScanner {
                 next_height: first_height,
                 last_height: *heights.end(),
                 gaps: Vec::new(),
+                follows_master_gap: false,
             });
         }
         Ok(Self {
@@ -114,17 +116,23 @@ impl ArchiveScanner {
         let (first, last) = (self.next_master_height, self.last_master_height);
         let is_finished = |scanner: &ShardScanner| scanner.next_height > scanner.last_height;
         if first > last || self.shard_scanners.iter().all(is_finished) {
+            for scanner in &mut self.shard_scanners {
+                if std::mem::take(&mut scanner.follows_master_gap) {
+                    scanner.add_gap(scanner.next_height..=scanner.last_height);
+                }
+            }
             return Ok(None);
         }
         let reader = &self.source.reader;
-        let height = reader
-            .find_next_master_height(first, last + 1)
-            .await?
-            .unwrap_or(first);
-        let master = reader.read_master_block(height).await?.ok_or_else(|| {
-            IndexerError::new_invalid_block(format!("the archive lacks master block {height}"))
-        })?;
+        let height = (reader.find_next_master_height(first, last + 1).await?).unwrap_or(last);
+        let master = reader.read_master_block(height).await?;
         self.next_master_height = height + 1;
+        for scanner in &mut self.shard_scanners {
+            scanner.follows_master_gap |= height > first || master.is_none();
+        }
+        let Some(master) = master else {
+            return Ok(Some(Vec::new()));
+        };
         let loaded = LoadedMasterBlock::load(&self.source, master).await?;
         let segments = split_segments(&loaded, self.shards, reader.genesis().shard_count());
         for (scanner, segment) in self.shard_scanners.iter_mut().zip(segments) {
@@ -177,6 +185,8 @@ struct ShardScanner {
     next_height: u64,
     last_height: u64,
     gaps: Vec<RangeInclusive<u64>>,
+    /// Whether a master block is missing since the last one that listed the shard.
+    follows_master_gap: bool,
 }
 
 impl ShardScanner {
@@ -186,6 +196,7 @@ impl ShardScanner {
         header: &Header,
         block: Option<&LoadedBlock>,
     ) -> Result<Option<BlockMessages>> {
+        self.follows_master_gap = false;
         if header.height < self.next_height {
             return Ok(None);
         }

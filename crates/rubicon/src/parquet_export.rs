@@ -86,12 +86,11 @@ pub async fn export_archive(
         scanner.get_last_master_height()
     );
     let gaps = Vec::from_iter(scanner.list_gaps().map(|(shard, heights)| {
-        format!(
-            "heights {} to {} of shard {}",
-            heights.start(),
-            heights.end(),
-            shard.0
-        )
+        let (shard, first_height) = (shard.0, heights.start());
+        match *heights.end() {
+            u64::MAX => format!("heights from {first_height} of shard {shard}"),
+            last_height => format!("heights {first_height} to {last_height} of shard {shard}"),
+        }
     }));
     ensure!(
         gaps.is_empty(),

@@ -60,6 +60,23 @@ fn check_parquet_export(devnet: Devnet, directory: &Path) {
         rows.len()
     );
     assert_eq!(export("--shard 2"), None);
+
+    let find_first_path = |parent: &Path| {
+        let paths = fs::read_dir(parent)
+            .unwrap()
+            .map(|entry| entry.unwrap().path());
+        paths.min().unwrap()
+    };
+    let objects = find_first_path(&directory.join("chain/archive")).join("epoch-1");
+    for stream in ["shard-0/blocks", "master"] {
+        fs::write(find_first_path(&objects.join(stream).join("000000000")), "").unwrap();
+        fs::remove_file(directory.join("rows.parquet")).unwrap();
+        assert_eq!(export(""), None);
+        assert!(
+            directory.join("rows.parquet").exists(),
+            "no file despite damage only to {stream}"
+        );
+    }
 }
 
 fn check_concurrent_equal_payments_all_pay(devnet: &Devnet) {

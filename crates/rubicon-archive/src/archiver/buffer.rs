@@ -15,7 +15,7 @@ use crate::{
 const MAX_BUFFERED_BYTES: usize = 128 << 20;
 /// About 5 minutes of an idle chain.
 const MAX_MASTER_BLOCKS: u64 = 512;
-/// The longest that a block with messages waits, which is what a loss of every replica can lose.
+/// The longest that a block with messages or a revision waits, which is what a loss of every replica can lose.
 const MAX_DELAY_US: u64 = 5_000_000;
 /// A snapshot is due once a restore would apply this many messages per account. Snapshots then
 /// take about 2% of the archive.
@@ -29,6 +29,8 @@ pub(super) struct FetchedBlocks {
     pub master_block: Arc<ArchivedMasterBlock>,
     /// The shard, height and encoding of each block. A lost one has no encoding.
     pub shard_blocks: Vec<(ShardId, u64, Option<Bytes>)>,
+    /// Whether one of those, or a master block just before this one, is lost.
+    pub has_loss: bool,
 }
 
 pub(super) struct Buffer {
@@ -45,10 +47,7 @@ impl Buffer {
     /// Creates an empty buffer after `progress`. It is due soon, even if the chain is idle, if a
     /// shard lacks a snapshot or the archiver `is_unready`.
     pub fn new(progress: ArchiveProgress, is_unready: bool, now_us: MonotonicUs) -> Self {
-        let lacks_snapshot = progress
-            .shards
-            .values()
-            .any(|shard| shard.replay_message_count.is_none());
+        let lacks_snapshot = progress.iter_unrestorable_shards().next().is_some();
         Self {
             progress,
             master_entries: Vec::new(),
@@ -80,11 +79,15 @@ impl Buffer {
         let FetchedBlocks {
             master_block,
             shard_blocks,
+            ..
         } = fetched;
         self.check_parent(&master_block.summary)?;
         let follows_gap = master_block.summary.height > self.progress.master_height + 1;
+        let changes_config = (master_block.full.as_ref()).is_some_and(|full| {
+            full.block.config_change.is_some() || full.block.epoch_end.is_some()
+        });
         // Another archiver's shards count too, since a replica's shards share one log.
-        if follows_gap || !master_block.headers.iter().all(is_idle) {
+        if follows_gap || changes_config || !master_block.headers.iter().all(is_idle) {
             self.deadline_us.get_or_insert(now_us + MAX_DELAY_US);
         }
         if follows_gap {

@@ -41,6 +41,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(2);
 /// Storage that does not return the marker within this time is unavailable.
 const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Lets the process exit within 5 s of SIGTERM.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Returns a shard's opening snapshot, if this machine has it. May block.
 pub type OpeningStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync>;
@@ -84,8 +86,7 @@ impl<A: Application> Archiver<A> {
             genesis.clone(),
             topology.clone(),
             Some(archive),
-        )
-        .skip_damaged_objects();
+        );
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
             witness: history.start_witness(),
@@ -116,14 +117,18 @@ impl<A: Application> Archiver<A> {
         self.status.borrow().check_readiness()
     }
 
-    /// Writes the buffered blocks, and archives no more.
+    /// Writes the buffered blocks, and archives no more. It gives up after a timeout, since the
+    /// replicas keep every block that is not acknowledged.
     pub async fn stop(&self) {
         self.status.send_modify(|status| status.should_stop = true);
-        let _ = self
-            .status
-            .subscribe()
-            .wait_for(|status| status.has_stopped)
-            .await;
+        let mut status = self.status.subscribe();
+        let wait = async { status.wait_for(|status| status.has_stopped).await.is_ok() };
+        if self.runtime.timeout(STOP_TIMEOUT, wait).await.is_none() {
+            tracing::warn!(
+                ?STOP_TIMEOUT,
+                "the archiver stops without writing its buffer"
+            );
+        }
     }
 
     async fn archive_chain(self) {
@@ -192,7 +197,7 @@ impl<A: Application> Archiver<A> {
             let report = ArchiverReport {
                 master_height: status.get_archived_height(),
                 incomplete_height_count: status.count_lost_heights(),
-                is_ready: status.check_readiness().is_ok(),
+                is_ready: status.check_health().is_ok(),
             };
             responder.respond(encode(&report).into());
         }
@@ -268,6 +273,8 @@ impl<A: Application> Archiver<A> {
             .await?;
         metrics::gauge!("rubicon_archiver_master_height").set(progress.master_height as f64);
         self.status.send_modify(|status| {
+            // A recovery reuses these heights.
+            status.set_lost_heights(&(progress.master_height + 1..u64::MAX), &[]);
             if status.progress.replace(progress.clone()).as_ref() != Some(progress) {
                 status.failure = None;
             }
@@ -277,11 +284,11 @@ impl<A: Application> Archiver<A> {
         Ok(())
     }
 
-    /// While blocks are known to be missing, it acknowledges none, so that replicas stop pruning.
+    /// While blocks are missing or unreadable, it acknowledges none, so that replicas stop pruning.
     fn send_acknowledgement(&self) {
         let status = self.status.borrow();
         let payload = Bytes::from(match &status.progress {
-            Some(progress) if status.damage.is_empty() => encode(progress),
+            Some(progress) if !status.has_doubtful_blocks() => encode(progress),
             None if status.refill_target == (0, 0) => return,
             _ => encode(&ArchiveProgress {
                 epoch: self.history.verifier().latest_restart_epoch().number(),

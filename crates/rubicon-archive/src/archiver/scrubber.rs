@@ -11,7 +11,8 @@ use rubicon_types::{Header, ShardId, TICK_MS};
 
 use super::{Archiver, POLL_INTERVAL, writer::append_blocks};
 use crate::{
-    ArchiveError, ArchiveReader, Result,
+    ArchiveReader, Result,
+    error::ignore_invalid,
     history::{FAILURE_DELAY, Round},
     is_idle,
     master_blocks::FullEntry,
@@ -26,6 +27,8 @@ const PACING_BYTES: u64 = 1 << 20;
 /// Fetched blocks are written once they reach this size, or span this many master blocks.
 const MAX_REFILL_BYTES: usize = 32 << 20;
 const MAX_REFILL_HEIGHTS: u64 = 128;
+/// After this many consecutive failures of one operation, the archiver is not ready.
+const MIN_REPORTED_FAILURES: u32 = 3;
 
 /// The master heights that one scrubber checks.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -58,14 +61,37 @@ impl Scope {
 
 /// Repeats passes over `scope` until the archiver stops.
 pub(super) async fn scrub_archive<A: Application>(archiver: Archiver<A>, scope: Scope) {
+    let mut failure_count = 0;
     while !archiver.status.borrow().should_stop {
         let progress = archiver.status.borrow().progress.clone();
         let result = match progress {
             Some(progress) => Pass::new(&archiver, scope, progress).run().await,
             None => Ok(POLL_INTERVAL),
         };
-        let pause = result.inspect_err(ArchiveError::report_failure);
-        archiver.runtime.sleep(pause.unwrap_or(FAILURE_DELAY)).await;
+        record_result(&archiver, scope, &mut failure_count, &result);
+        archiver
+            .runtime
+            .sleep(result.unwrap_or(FAILURE_DELAY))
+            .await;
+    }
+}
+
+/// Updates the consecutive `failure_count` of one operation, and reports a lasting failure in the status.
+fn record_result<A, T>(
+    archiver: &Archiver<A>,
+    scope: Scope,
+    failure_count: &mut u32,
+    result: &Result<T>,
+) {
+    let status = &archiver.status;
+    if let Err(error) = result {
+        error.report_failure();
+        *failure_count = failure_count.saturating_add(1);
+        if *failure_count >= MIN_REPORTED_FAILURES {
+            status.send_modify(|status| drop(status.scrub_failures.insert(scope, error.clone())));
+        }
+    } else if std::mem::take(failure_count) >= MIN_REPORTED_FAILURES {
+        status.send_modify(|status| drop(status.scrub_failures.remove(&scope)));
     }
 }
 
@@ -147,11 +173,27 @@ impl<'a, A: Application> Pass<'a, A> {
         epoch == self.progress.epoch && status.get_archived_height() >= self.progress.master_height
     }
 
+    /// Repeats `read` until it succeeds. A damaged object counts as missing.
+    async fn retry_read<T, F: Future<Output = Result<Option<T>>>>(
+        &self,
+        read: impl Fn() -> F,
+    ) -> Option<T> {
+        let mut failure_count = 0;
+        loop {
+            let result = ignore_invalid(read().await);
+            record_result(self.archiver, self.scope, &mut failure_count, &result);
+            if let Ok(value) = result {
+                return value;
+            }
+            self.archiver.runtime.sleep(FAILURE_DELAY).await;
+        }
+    }
+
     /// Checks master block `height` and its shard blocks, and returns the next height to check.
     async fn check_master_block(&mut self, height: u64, end_height: u64) -> u64 {
         let (history, reader) = (&self.archiver.history, &self.reader.clone());
         let read = || reader.find_unverified_block(height);
-        let headers = match history.retry_archive(read).await {
+        let headers = match self.retry_read(read).await {
             Some((block, _)) => block.headers,
             None => {
                 let ask = || history.ask_for_master_block(height);
@@ -167,7 +209,7 @@ impl<'a, A: Application> Pass<'a, A> {
                     Err(held_height) => {
                         let end_height = held_height.clamp(height + 1, end_height);
                         let find_next = || reader.find_next_master_object(height, end_height);
-                        let next_height = history.retry_archive(find_next).await;
+                        let next_height = self.retry_read(find_next).await;
                         let next_height = next_height.unwrap_or(end_height);
                         self.record_loss(height..next_height);
                         return next_height;
@@ -187,7 +229,7 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn check_shard_block(&mut self, master_height: u64, header: &Header) {
         let history = &self.archiver.history;
         let read = || self.reader.read_encoded_block(header);
-        if let Some(bytes) = history.retry_archive(read).await {
+        if let Some(bytes) = self.retry_read(read).await {
             return self.pace_reads(bytes.len() as u64).await;
         }
         let ask = || history.ask_for_shard_block(header);

@@ -27,6 +27,8 @@ pub(super) struct Status {
     pub refill_target: (u32, u64),
     /// The block that each scrubber is refilling.
     pub damage: BTreeMap<Scope, String>,
+    /// The lasting failure that keeps each scrubber from its checks.
+    pub scrub_failures: BTreeMap<Scope, ArchiveError>,
     /// The shards for which a scrubber has found no usable snapshot.
     pub due_snapshots: BTreeSet<ShardId>,
     /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
@@ -38,7 +40,18 @@ pub(super) struct Status {
 }
 
 impl Status {
+    /// Like [`Self::check_health`], and also fails until the archive can restore each shard.
     pub fn check_readiness(&self) -> Result<(), String> {
+        self.check_health()?;
+        let mut shards = (self.progress.iter()).flat_map(ArchiveProgress::iter_unrestorable_shards);
+        match shards.next().or(self.due_snapshots.first().copied()) {
+            Some(shard) => Err(format!("the archive needs a new snapshot of shard {shard}")),
+            None => Ok(()),
+        }
+    }
+
+    /// Fails while the archive does not keep up with the chain.
+    pub fn check_health(&self) -> Result<(), String> {
         if let Some(error) = self.outage.as_ref().or(self.failure.as_ref()) {
             return Err(error.to_string());
         }
@@ -54,6 +67,9 @@ impl Status {
         if self.awaits_validator {
             return Err("the archive stays empty until a validator has resumed".into());
         }
+        if let Some(error) = self.scrub_failures.values().next() {
+            return Err(error.to_string());
+        }
         match (self.damage.values().next(), self.get_lag()) {
             (Some(name), _) => Err(format!("the archive lacks {name}, and is being refilled")),
             (_, lag) if lag > MAX_READY_LAG_BLOCKS => {
@@ -61,6 +77,11 @@ impl Status {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Whether blocks that the replicas could prune may be missing from the archive.
+    pub fn has_doubtful_blocks(&self) -> bool {
+        !self.damage.is_empty() || self.scrub_failures.contains_key(&Scope::Held)
     }
 
     /// The number of final master blocks that are not fetched yet.

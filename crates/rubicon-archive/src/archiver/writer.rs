@@ -50,6 +50,8 @@ pub(super) struct EpochWriter<'a, A> {
     buffer: Buffer,
     /// The state after the last buffered master block, or after a later one.
     state: Option<Arc<MasterState>>,
+    /// The master height of each written snapshot that is unusable until that block is archived.
+    pending_snapshots: BTreeMap<ShardId, u64>,
 }
 
 impl<'a, A: Application> EpochWriter<'a, A> {
@@ -79,6 +81,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         Ok(Self {
             archiver,
             state,
+            pending_snapshots: BTreeMap::new(),
             buffer: archiver.create_buffer(progress),
         })
     }
@@ -107,11 +110,9 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             }
             self.check_continuity()?;
             self.archiver.check_witness()?;
-            status.send_modify(|status| {
-                for shard in std::mem::take(&mut status.due_snapshots) {
-                    self.buffer.request_snapshot(shard, runtime.monotonic_us());
-                }
-            });
+            for &shard in &status.borrow().due_snapshots {
+                self.buffer.request_snapshot(shard, runtime.monotonic_us());
+            }
             if let Some(Some(fetched)) = fetched {
                 let master_block = fetched.master_block.clone();
                 if master_block.summary.epoch > written_epoch {
@@ -123,7 +124,15 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                         .write_epoch_starts(master_block.summary.height))
                     .await?;
                 }
+                let has_loss = fetched.has_loss;
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
+                if has_loss {
+                    // A snapshot from before a lost block does not lead to the current state.
+                    (self.pending_snapshots)
+                        .retain(|_, height| *height >= master_block.summary.height);
+                    let shards = self.buffer.progress.iter_unrestorable_shards();
+                    status.send_modify(|status| status.due_snapshots.extend(shards));
+                }
                 self.archiver.witness_block(Some(&master_block));
                 if std::mem::take(&mut is_empty)
                     && !self.archiver.wait_for_synced_validator(start.epoch).await?
@@ -133,7 +142,11 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                 self.advance_state(&master_block).await;
                 status.send_modify(|status| status.fetched_height = master_block.summary.height);
             }
-            if self.buffer.is_due(runtime.monotonic_us()) {
+            let pending_height = self.pending_snapshots.values().max();
+            if self.buffer.is_due(runtime.monotonic_us())
+                || pending_height
+                    .is_some_and(|&height| height <= self.buffer.progress.master_height)
+            {
                 self.write_blocks().await?;
                 self.write_snapshots().await?;
             }
@@ -190,10 +203,24 @@ impl<'a, A: Application> EpochWriter<'a, A> {
 
     /// Stores and acknowledges the progress, and empties the buffer.
     async fn commit_progress(&mut self) -> Result<()> {
+        let master_height = self.buffer.progress.master_height;
+        let mut usable_shards = Vec::new();
+        self.pending_snapshots.retain(|&shard, &mut height| {
+            if height <= master_height {
+                self.buffer.record_snapshot(shard);
+                usable_shards.push(shard);
+            }
+            height > master_height
+        });
         let (archiver, progress) = (self.archiver, self.buffer.progress.clone());
         let lock = archiver.check_marker().await?;
         self.check_continuity()?;
         archiver.write_marker(lock, &progress).await?;
+        (archiver.status).send_modify(|status| {
+            status
+                .due_snapshots
+                .retain(|shard| !usable_shards.contains(shard))
+        });
         self.buffer = archiver.create_buffer(progress);
         Ok(())
     }
@@ -209,6 +236,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         for entry in state.as_ref().map_or(&[][..], |state| &state.shards) {
             let shard = entry.header.shard;
             if self.buffer.needs_snapshot(&entry.header)
+                && !self.pending_snapshots.contains_key(&shard)
                 && let Some(snapshot) = history.fetch_snapshot(&entry.header).await
             {
                 let id = SnapshotId {
@@ -221,7 +249,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                     .archive()
                     .write_snapshot(id, &snapshot.bytes)
                     .await?;
-                self.buffer.record_snapshot(shard);
+                self.pending_snapshots.insert(shard, id.master_height);
                 self.commit_progress().await?;
             }
         }
@@ -300,5 +328,6 @@ async fn fetch_blocks<A: Application>(
     FetchedBlocks {
         master_block,
         shard_blocks,
+        has_loss: lost_count > 0,
     }
 }

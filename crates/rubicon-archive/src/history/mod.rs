@@ -72,8 +72,6 @@ struct HistorySources<A> {
     is_master_archived: AtomicBool,
     /// The same for each shard.
     is_shard_archived: Vec<AtomicBool>,
-    /// Whether a block that only a damaged object holds counts as lost.
-    skips_damaged_objects: AtomicBool,
 }
 
 /// One search of the replicas and the archive.
@@ -119,14 +117,7 @@ impl<A: Application> History<A> {
             unheld_heights: Mutex::default(),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
-            skips_damaged_objects: AtomicBool::new(false),
         }))
-    }
-
-    /// Stops waiting for the repair of damaged objects, because an archiver must reach new blocks.
-    pub(crate) fn skip_damaged_objects(self) -> Self {
-        self.0.skips_damaged_objects.store(true, Ordering::Relaxed);
-        self
     }
 
     /// The reader of the archive alone. Its calls do not retry.
@@ -418,16 +409,13 @@ impl<A: Application> History<A> {
         }
     }
 
+    /// Repeats `read` while the archive is unavailable. A damaged object counts as missing.
     pub(crate) async fn retry_archive<T, F: Future<Output = Result<Option<T>>>>(
         &self,
         read: impl Fn() -> F,
     ) -> Option<T> {
         loop {
-            let mut result = read().await;
-            if self.0.skips_damaged_objects.load(Ordering::Relaxed) {
-                result = ignore_invalid(result);
-            }
-            match result {
+            match ignore_invalid(read().await) {
                 Ok(value) => return value,
                 Err(error) => error.report_failure(),
             }

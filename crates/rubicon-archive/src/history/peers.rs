@@ -19,6 +19,8 @@ use crate::protocol::{
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Allows for a full message at 1 MiB/s.
 pub(super) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(80);
+/// Failures that are further apart, plus one round of requests, are separate outages of a replica.
+const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(120);
 /// Half of the time that a client gives an indexer to describe itself.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
@@ -41,6 +43,7 @@ struct PeerHealth {
     demoted_at_us: MonotonicUs,
     /// When the current run of failures began.
     failing_since_us: Option<MonotonicUs>,
+    last_failure_us: MonotonicUs,
 }
 
 pub(super) struct Peers {
@@ -187,6 +190,7 @@ impl Peers {
         // A replica that is in an earlier epoch may have other blocks at the same heights.
         let is_outdated = epoch < self.verifier.latest_epoch().number();
         Some(match answer {
+            _ if epoch < self.verifier.latest_restart_epoch().number() => Answer::Pending,
             Answer::Absent { .. } if is_outdated => Answer::Pending,
             answer => answer,
         })
@@ -256,12 +260,14 @@ impl Peers {
 
     pub fn record_failure(&self, peer: NodeId) {
         self.demote_peer(peer);
-        self.health
-            .lock()
-            .entry(peer)
-            .or_default()
-            .failing_since_us
-            .get_or_insert(self.runtime.monotonic_us());
+        let (mut health, now_us) = (self.health.lock(), self.runtime.monotonic_us());
+        let max_interval = MAX_FAILURE_INTERVAL + REQUEST_TIMEOUT * health.len() as u32;
+        let health = health.entry(peer).or_default();
+        if Duration::from_micros(now_us - health.last_failure_us) > max_interval {
+            health.failing_since_us = None;
+        }
+        health.failing_since_us.get_or_insert(now_us);
+        health.last_failure_us = now_us;
     }
 
     pub fn record_success(&self, peer: NodeId) {
@@ -309,6 +315,30 @@ mod tests {
             Peers::new(runtime, local, create_reader().verifier().clone()),
             replica,
         )
+    }
+
+    #[test]
+    fn two_distant_failures_are_no_lasting_failure() {
+        simulate(1, |context| async move {
+            let (peers, _) = create_peers(&context);
+            let (voters, timeout) = (vec![NodeId(2)], Duration::from_secs(600));
+            let replicas = ReplicaSet {
+                nodes: vec![REPLICA, NodeId(2)],
+                voters,
+                is_current: true,
+            };
+            for (failure_count, expected) in [(1, false), (10, true)] {
+                peers.record_failure(REPLICA);
+                for _ in 0..failure_count {
+                    peers.runtime.sleep(timeout / failure_count).await;
+                    peers.record_failure(REPLICA);
+                }
+                assert_eq!(
+                    peers.is_lost(&replicas, &replicas.voters, timeout),
+                    expected
+                );
+            }
+        });
     }
 
     #[test]

@@ -239,3 +239,15 @@ fn remote_indexer_imports_traces_of_the_largest_documented_size() {
         assert!(trace.as_ref() == Some(&traces[0].1));
     });
 }
+
+#[test]
+fn revision_of_an_idle_chain_is_archived_within_seconds() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(3, 10_000).await;
+        let signed = cluster.sign_config_change(|config| config.fee = 5);
+        assert!(cluster.commit_config_change(&signed, 15_000).await);
+        directory.wait_until_archived(cluster, 7_000).await;
+    });
+}

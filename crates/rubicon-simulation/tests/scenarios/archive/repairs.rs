@@ -3,6 +3,7 @@
 use std::{
     fs,
     sync::{Arc, Mutex},
+    time::Duration,
 };
 
 use object_store::{ObjectStoreExt, limit::LimitStore, memory::InMemory};
@@ -11,7 +12,7 @@ use rubicon_archive::{
     protocol::{ArchiveProgress, HistoryRequest},
 };
 use rubicon_ledger::PaymentsApplication;
-use rubicon_network::Channel;
+use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_store::confirm_start;
 use rubicon_types::decode;
@@ -143,6 +144,7 @@ fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
             Arc::new(LimitStore::new(InMemory::new(), 1)),
         );
         let (runtime, network) = cluster.start_process(chain.topology.list_archivers()[0]);
+        let snapshots = chain.opening_snapshots.clone();
         let archiver = Archiver::start(
             PaymentsApplication,
             runtime,
@@ -150,7 +152,7 @@ fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
             chain.genesis.clone(),
             chain.topology.clone(),
             Archive::from_store(store.clone(), chain.chain_id),
-            Arc::new(|_| None),
+            Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
         );
         let is_ready = || archiver.check_readiness().is_ok();
         cluster
@@ -166,6 +168,11 @@ fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
         cluster
             .wait_until("the archiver is ready", 5_000, is_ready)
             .await;
+        let _response = store.get(&"other".into()).await.unwrap();
+        let stop = cluster
+            .runtime
+            .timeout(Duration::from_secs(4), archiver.stop());
+        assert!(stop.await.is_some(), "the archiver has not stopped");
     });
 }
 
@@ -206,5 +213,99 @@ fn emptied_archive_does_not_vouch_for_waiting_validators_after_the_archiver_rest
         }
         cluster.wait_for_blocks(3, 15_000).await;
         directory.assert_complete(cluster).await;
+    });
+}
+
+#[test]
+fn pruned_block_in_a_damaged_object_is_lost_for_an_indexer() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        let header = crate::get_header(cluster, crate::SOURCE);
+        for _ in 0..2 {
+            wait_for_pruning(cluster).await;
+        }
+        for path in directory.list_objects("shard-0/blocks") {
+            ArchiveDirectory::flip_bit(&path);
+        }
+        let history = start_remote_history(cluster);
+        let fetch =
+            (cluster.runtime).timeout(Duration::from_secs(10), history.fetch_shard_block(&header));
+        assert!(matches!(fetch.await, Some(None)));
+    });
+}
+
+#[test]
+fn unreadable_blocks_fail_readiness_and_retract_the_acknowledgement() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_unpruned_parameters(), async |cluster| {
+        let archiver = directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        cluster.stop_traffic();
+        cluster.sleep_ms(20_000).await;
+        let acknowledged_height = Arc::new(Mutex::new(u64::MAX));
+        let observed_height = acknowledged_height.clone();
+        cluster.set_filter(move |delivery| {
+            if delivery.channel == Channel::ArchiveProgress {
+                *observed_height.lock().unwrap() = decode::<ArchiveProgress>(&delivery.payload)
+                    .unwrap()
+                    .master_height;
+            }
+            Some(delivery.payload)
+        });
+        // A link to itself fails every listing of its directory.
+        let link = directory.list_objects("shard-0/blocks")[0].with_file_name("0");
+        std::os::unix::fs::symlink(&link, &link).unwrap();
+        let get_state = || {
+            (
+                archiver.check_readiness().is_ok(),
+                *acknowledged_height.lock().unwrap() > 0,
+            )
+        };
+        cluster
+            .wait_until("the failure is reported", 20_000, || {
+                get_state() == (false, false)
+            })
+            .await;
+        fs::remove_file(link).unwrap();
+        cluster
+            .wait_until("the archiver is ready", 10_000, || {
+                get_state() == (true, true)
+            })
+            .await;
+    });
+}
+
+#[test]
+fn refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state() {
+    let [destroyed_directory, directory] = [(); 2].map(|()| ArchiveDirectory::new());
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        destroyed_directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        wait_for_pruning(cluster).await;
+        cluster.stop_traffic();
+        cluster.sleep_ms(10_000).await;
+        // The chain advances while the snapshots are downloaded.
+        let conditions = LinkConditions {
+            latency: Duration::from_millis(300),
+            ..LinkConditions::default()
+        };
+        for node in cluster.chain.list_nodes() {
+            let archiver = cluster.chain.topology.list_archivers()[0];
+            cluster
+                .fabric
+                .set_link_conditions(archiver, node, conditions);
+        }
+        let archiver = directory.start_archiver(cluster, 0);
+        let has_snapshots = || directory.list_objects("snapshots").len() >= 6;
+        cluster
+            .wait_until("each shard has a new snapshot", 120_000, has_snapshots)
+            .await;
+        let is_ready = || archiver.check_readiness().is_ok();
+        cluster
+            .wait_until("the archiver is ready", 120_000, is_ready)
+            .await;
+        assert_states_restore(&directory.create_reader(cluster)).await;
     });
 }
