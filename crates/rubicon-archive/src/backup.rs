@@ -75,6 +75,7 @@ impl Archive {
         }
         let result = match components[1..] {
             ["start"] => self.copy_value::<ApprovedEpochStart>(name, bytes).await,
+            ["abandoned", _] => self.create_object(name, bytes).await,
             [_, "snapshots", _] => self.copy_value::<Vec<u8>>(name, bytes).await,
             [.., last] if ObjectName::parse(last).is_none() => return Ok(None),
             [MASTER_STREAM, _, _] => {

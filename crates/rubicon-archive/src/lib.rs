@@ -7,6 +7,7 @@
 //! | [`History`] | Reads a final block of any age, from the replicas or the archive |
 //! | [`Archiver`] | Copies final blocks to the archive, and acknowledges them to the replicas |
 
+mod abandoned;
 mod archiver;
 mod backup;
 mod config;

@@ -145,9 +145,13 @@ impl<A: Application> ArchiveReader<A> {
             markers.extend(ignore_invalid(marker)?);
         }
         self.read_epoch_starts().await?;
-        markers
-            .iter_mut()
-            .for_each(|marker| marker.rewind_to_latest_epoch(self.verifier()));
+        for marker in &mut markers {
+            let abandoned_height = self.read_abandoned_height(marker.epoch).await?;
+            marker.rewind_to_latest_epoch(self.verifier());
+            if let Some(height) = abandoned_height {
+                marker.master_height = marker.master_height.min(height.saturating_sub(1));
+            }
+        }
         Ok(markers)
     }
 }

@@ -1,6 +1,9 @@
 //! Reads blocks from the archive, and verifies them against the genesis.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -38,11 +41,14 @@ struct ReaderState<A> {
     skips_damaged_objects: bool,
     /// Set once the epoch starts have been read.
     epochs_read: OnceCell<()>,
+    /// The last master object and latest restart epoch for which the abandoned height was read, and
+    /// that height. It is read again for each object, since an archiver may add one.
+    abandoned_height: Mutex<(Weak<MasterObject>, u32, Option<u64>)>,
     master_streams: StreamReaders<MasterObject>,
     shard_streams: StreamReaders<ShardObject>,
 }
 
-fn format_epoch_start_name(epoch: u32) -> String {
+pub(crate) fn format_epoch_start_name(epoch: u32) -> String {
     format!("{}/start", format_epoch_directory(epoch))
 }
 
@@ -105,6 +111,7 @@ impl<A: Application> ArchiveReader<A> {
             genesis,
             skips_damaged_objects,
             epochs_read: OnceCell::new(),
+            abandoned_height: Mutex::default(),
             master_streams: Mutex::default(),
             shard_streams: Mutex::default(),
         }))
@@ -409,17 +416,46 @@ impl<A: Application> ArchiveReader<A> {
         &self,
         height: u64,
     ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
+        self.find_block_in_epochs(height, |_| true).await
+    }
+
+    /// Like [`Self::find_unverified_block`], in the directories of the selected epochs.
+    pub(crate) async fn find_block_in_epochs(
+        &self,
+        height: u64,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> Result<Option<(ArchivedMasterBlock, Arc<MasterObject>)>> {
         self.read_epochs_once().await?;
-        let mut result = Ok(None);
-        for epoch in self.order_epochs(height) {
+        let (mut result, mut epochs) = (Ok(None), self.order_epochs(height));
+        epochs.retain(|&epoch| is_selected(epoch));
+        for epoch in epochs {
             match self.read_master_entry(epoch, height).await {
-                Ok(Some(found)) => return Ok(Some(found)),
-                Ok(None) => {}
+                Ok(Some(found)) if !self.is_abandoned(epoch, height, &found.1).await? => {
+                    return Ok(Some(found));
+                }
+                Ok(_) => {}
                 Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
                 Err(error) => return Err(error),
             }
         }
         result
+    }
+
+    async fn is_abandoned(
+        &self,
+        epoch: u32,
+        height: u64,
+        object: &Arc<MasterObject>,
+    ) -> Result<bool> {
+        let object = Arc::downgrade(object);
+        let latest_epoch = self.verifier().latest_restart_epoch().number();
+        let (cached_object, cached_epoch, mut abandoned_height) =
+            self.0.abandoned_height.lock().clone();
+        if !cached_object.ptr_eq(&object) || cached_epoch != latest_epoch {
+            abandoned_height = self.read_abandoned_height(epoch).await?;
+            *self.0.abandoned_height.lock() = (object, latest_epoch, abandoned_height);
+        }
+        Ok(abandoned_height.is_some_and(|abandoned_height| height >= abandoned_height))
     }
 
     async fn read_master_entry(

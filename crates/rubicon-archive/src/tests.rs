@@ -23,6 +23,7 @@ use crate::{
     stream::{DIRECTORY_HEIGHTS, Stream, StreamObject},
 };
 
+mod abandoned;
 mod backups;
 mod s3;
 
@@ -120,6 +121,28 @@ fn create_progress(master_height: u64) -> ArchiveProgress {
     }
 }
 
+fn add_recovery(
+    reader: &ArchiveReader<PaymentsApplication>,
+    parent: &FullEntry,
+    dropped_blocks: Vec<Hash>,
+) {
+    let start = EpochStart {
+        previous_id: reader.verifier().latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(EpochConfig {
+            epoch: 2,
+            ..reader.genesis().config.clone()
+        }),
+        parent_height: parent.block.block.height,
+        parent_hash: parent.block.block.hash(),
+        dropped_blocks,
+    };
+    let approvals = vec![start.approve(0, &create_key())];
+    (reader.verifier())
+        .add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])
+        .unwrap();
+}
+
 #[tokio::test]
 async fn recovery_onto_another_branch_hides_the_archived_one() {
     let reader = create_reader();
@@ -137,21 +160,7 @@ async fn recovery_onto_another_branch_hides_the_archived_one() {
         Err(ArchiveError::Conflict(_))
     ));
 
-    let start = EpochStart {
-        previous_id: verifier.latest_epoch().id,
-        reason: StartReason::Recovery,
-        config: Arc::new(EpochConfig {
-            epoch: 2,
-            ..reader.genesis().config.clone()
-        }),
-        parent_height: 6,
-        parent_hash: chosen[1].block.block.hash(),
-        dropped_blocks: vec![archived[4].block.block.hash()],
-    };
-    let approvals = vec![start.approve(0, &create_key())];
-    verifier
-        .add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])
-        .unwrap();
+    add_recovery(&reader, &chosen[1], vec![archived[4].block.block.hash()]);
     reader.write_epoch_starts(0).await.unwrap();
     let progress = reader.merge_markers(ShardSet::all(1)).await.unwrap();
     assert_eq!(

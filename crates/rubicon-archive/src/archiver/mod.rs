@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `writer`, `buffer` | Append new blocks, and move the marker |
 //! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `recoveries` | Hides the archived blocks that a recovery has abandoned |
 //! | `witness` | Shows validators the newest block, and learns of a fork from them |
 //! | `status` | Readiness |
 //!
@@ -11,6 +12,7 @@
 //! lost or rolled back: the acknowledgement is retracted, and the writer resumes from what is left.
 
 mod buffer;
+mod recoveries;
 mod scrubber;
 mod status;
 mod witness;

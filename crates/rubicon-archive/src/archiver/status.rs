@@ -17,6 +17,8 @@ const MAX_READY_LAG_BLOCKS: u64 = 100;
 pub(super) struct Status {
     /// The marker that was written last; `None` until the writer has resumed from the archive.
     pub progress: Option<ArchiveProgress>,
+    /// The latest recovery with which this run has compared the archive.
+    pub checked_epoch: u32,
     pub fetched_height: u64,
     pub tip_height: u64,
     /// The writer's failure since the archive last grew.

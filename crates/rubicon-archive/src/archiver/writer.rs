@@ -58,9 +58,15 @@ impl<'a, A: Application> EpochWriter<'a, A> {
     /// Resumes where the archive ends for the archiver's shards.
     pub async fn resume(archiver: &'a Archiver<A>) -> Result<Self> {
         let reader = archiver.history.reader();
-        let lock = archiver.check_marker().await?;
         reader.clear_cache();
-        let mut progress = reader.merge_markers(archiver.shards).await?;
+        let (lock, mut progress) = loop {
+            let checked_epoch = archiver.check_recoveries().await?;
+            let lock = archiver.check_marker().await?;
+            let progress = reader.merge_markers(archiver.shards).await?;
+            if reader.verifier().latest_restart_epoch().number() == checked_epoch {
+                break (lock, progress);
+            }
+        };
         reader.write_epoch_starts(progress.master_height).await?;
         let mut state = None;
         if progress.master_height == 0 {

@@ -12,7 +12,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -25,7 +25,7 @@ use rubicon_engine::{Application, Block};
 use rubicon_master::{FinalityVerifier, MasterState, StateProof};
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
-use rubicon_types::{Genesis, Header, NodeId, Topology};
+use rubicon_types::{Genesis, Hash, Header, NodeId, Topology};
 
 use crate::{
     Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result, Witness,
@@ -40,6 +40,8 @@ use peers::{MAX_REQUEST_TIMEOUT, Peers, REQUEST_TIMEOUT, ReplicaSet};
 
 /// The pause after a failed archive operation.
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
+/// A response has up to 64 master blocks.
+const PREFETCHED_ANCESTOR_COUNT: u64 = 63;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the delay that a silent archive adds to data that a replica may have by then.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -68,6 +70,8 @@ struct HistorySources<A> {
     state_proof: Mutex<Option<StateProof>>,
     /// The last range of master heights that the replicas were found to lack.
     unheld_heights: Mutex<Range<u64>>,
+    /// The restart epoch in which `master_blocks` and `unheld_heights` were filled.
+    cache_epoch: AtomicU32,
     /// Whether the last master block came from the archive, which is then asked first.
     is_master_archived: AtomicBool,
     /// The same for each shard.
@@ -115,6 +119,7 @@ impl<A: Application> History<A> {
             revision_state: Mutex::default(),
             state_proof: Mutex::default(),
             unheld_heights: Mutex::default(),
+            cache_epoch: AtomicU32::new(0),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
         }))
@@ -222,6 +227,32 @@ impl<A: Application> History<A> {
             .await
     }
 
+    /// Like [`Self::ask_for_master_block`], for a caller that follows parent hashes downward.
+    pub(crate) async fn ask_for_ancestor(
+        &self,
+        height: u64,
+        hash: Hash,
+    ) -> Round<Arc<ArchivedMasterBlock>> {
+        if self.get_cached_master_block(height).is_none() {
+            (self.ask_for_master_block(height.saturating_sub(PREFETCHED_ANCESTOR_COUNT).max(1)))
+                .await;
+        }
+        let check_hash = |block: Arc<ArchivedMasterBlock>| match block.summary.hash() == hash {
+            true => Ok(block),
+            false => Err(ArchiveError::new_invalid(
+                format!("master block {height}"),
+                format!("expected the hash {hash}"),
+            )),
+        };
+        if let Some(Ok(block)) = self.get_cached_master_block(height).map(check_hash) {
+            return Round::Found(block);
+        }
+        let replicas = self.0.peers.list_master_replicas();
+        let verify =
+            |blocks| async { check_hash(self.verify_master_blocks(height, blocks).await?) };
+        (self.ask_replicas(&self.create_master_search(height), &replicas, verify)).await
+    }
+
     /// Asks each replica once for the block with the final `header`.
     pub(crate) async fn ask_for_shard_block(
         &self,
@@ -273,6 +304,12 @@ impl<A: Application> History<A> {
     }
 
     fn get_cached_master_block(&self, height: u64) -> Option<Arc<ArchivedMasterBlock>> {
+        // A recovery may put other blocks at the same heights.
+        let epoch = self.verifier().latest_restart_epoch().number();
+        if self.0.cache_epoch.swap(epoch, Ordering::Relaxed) != epoch {
+            self.0.master_blocks.lock().clear();
+            *self.0.unheld_heights.lock() = 0..0;
+        }
         let cached = self.0.master_blocks.lock().get(&height).cloned();
         cached.filter(|block| !self.verifier().is_dropped(&block.summary))
     }

@@ -1,0 +1,152 @@
+//! The archived master blocks that a recovery has abandoned without listing them.
+//!
+//! An empty object `epoch-E/abandoned/HEIGHT` says that in the directories of the epochs before E,
+//! no master block from that height is an ancestor of E's parent.
+
+use std::sync::Arc;
+
+use rubicon_engine::Application;
+use rubicon_master::{BlockSummary, MasterState};
+use rubicon_types::{Epoch, Hash};
+
+use crate::{
+    ArchiveReader, Result,
+    error::ignore_invalid,
+    master_blocks::{MASTER_STREAM, MasterObject},
+    object::encode_object,
+    stream::{Stream, StreamObject, format_epoch_directory},
+};
+
+fn format_directory(epoch: u32) -> String {
+    format!("{}/abandoned", format_epoch_directory(epoch))
+}
+
+/// The recovered chain, where the archive lacks it.
+pub(crate) trait RecoveredChain {
+    /// The summary with `hash` at `height`, unless it is unobtainable.
+    async fn fetch_summary(&self, height: u64, hash: Hash) -> Result<Option<BlockSummary>>;
+    /// A state after the recovery, unless it is unobtainable.
+    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>>;
+}
+
+impl<A: Application> ArchiveReader<A> {
+    /// The height from which the master blocks in the directory of `epoch` are abandoned.
+    pub(crate) async fn read_abandoned_height(&self, epoch: u32) -> Result<Option<u64>> {
+        let mut heights = Vec::new();
+        for later_epoch in self.list_restart_epochs(|other| other > epoch) {
+            let names = (self.archive().list_objects(&format_directory(later_epoch))).await?;
+            heights.extend(names.iter().filter_map(|name| name.parse::<u64>().ok()));
+        }
+        Ok(heights.into_iter().min())
+    }
+
+    /// Hides the blocks that were archived before the recovery `epoch`, and are not its ancestors.
+    pub(crate) async fn mark_abandoned_blocks(
+        &self,
+        epoch: &Epoch,
+        chain: &impl RecoveredChain,
+    ) -> Result<()> {
+        if let Some(height) = self.find_abandoned_height(epoch, chain).await? {
+            let epoch = epoch.number();
+            tracing::warn!(
+                epoch,
+                height,
+                "a recovery has abandoned the archived master blocks from this height"
+            );
+            let name = format!("{}/{height:012}", format_directory(epoch));
+            self.archive()
+                .create_object(&name, encode_object(&()))
+                .await?;
+            self.clear_cache();
+        }
+        Ok(())
+    }
+
+    /// Follows parent hashes down from the parent of `epoch` until the archive matches. Below a
+    /// lost block, the outages of the two branches decide.
+    async fn find_abandoned_height(
+        &self,
+        epoch: &Epoch,
+        chain: &impl RecoveredChain,
+    ) -> Result<Option<u64>> {
+        let number = epoch.number();
+        let directories = self.list_earlier_directories(number).await?;
+        if directories.is_empty() {
+            return Ok(None);
+        }
+        let read_summary = |height, is_earlier| async move {
+            let found = self.find_block_in_epochs(height, |other| (other < number) == is_earlier);
+            ignore_invalid(found.await).map(|found| found.map(|(block, _)| block.summary))
+        };
+        let (mut hash, mut abandoned_height) = (epoch.parent_hash, None);
+        for height in (1..=epoch.parent_height).rev() {
+            match read_summary(height, true).await? {
+                Some(archived) if archived.hash() == hash => break,
+                Some(_) => abandoned_height = Some(height),
+                None => {}
+            }
+            let summary = match read_summary(height, false).await? {
+                Some(summary) if summary.hash() == hash => Some(summary),
+                _ => chain.fetch_summary(height, hash).await?,
+            };
+            let Some(summary) = summary else {
+                if let Some(archived) = read_nearest_state(&directories, height).await?
+                    && let Some(recovered) = chain.fetch_state().await?
+                {
+                    let divergence = (recovered.outages)
+                        .find_divergence(&archived.outages, height.min(archived.height));
+                    abandoned_height = divergence.or(abandoned_height);
+                }
+                break;
+            };
+            hash = summary.parent_hash;
+        }
+        Ok(abandoned_height)
+    }
+
+    /// The stream and first height of each directory of master blocks before `epoch`, newest first.
+    async fn list_earlier_directories(&self, epoch: u32) -> Result<Vec<(Stream, u64)>> {
+        let mut directories = Vec::new();
+        for earlier in self
+            .list_restart_epochs(|other| other < epoch)
+            .into_iter()
+            .rev()
+        {
+            let stream = Stream::new(self.archive(), earlier, MASTER_STREAM);
+            for height in stream.list_directory_heights().await? {
+                directories.push((stream.clone(), height));
+            }
+        }
+        Ok(directories)
+    }
+
+    fn list_restart_epochs(&self, is_selected: impl Fn(u32) -> bool) -> Vec<u32> {
+        let numbers = self.verifier().iter_restart_epochs().map(Epoch::number);
+        numbers.filter(|&number| is_selected(number)).collect()
+    }
+}
+
+/// The state at the end of the newest object that has one, and starts at or below `height`.
+async fn read_nearest_state(
+    directories: &[(Stream, u64)],
+    height: u64,
+) -> Result<Option<Arc<MasterState>>> {
+    for (stream, directory_height) in directories {
+        for name in stream
+            .list_names(*directory_height)
+            .await?
+            .into_iter()
+            .rev()
+        {
+            if name.first_height <= height
+                && let Some(object) =
+                    ignore_invalid(stream.read_object::<MasterObject>(&name).await)?
+                && let Some(state) =
+                    (object.list_heights().pop()).and_then(|last| object.get_state(last))
+            {
+                return Ok(Some(state));
+            }
+        }
+    }
+    Ok(None)
+}

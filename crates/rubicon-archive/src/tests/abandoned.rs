@@ -1,0 +1,53 @@
+//! A recovery onto another branch that lists none of the archived blocks.
+
+use rubicon_master::BlockSummary;
+
+use super::*;
+use crate::{Result, abandoned::RecoveredChain};
+
+impl RecoveredChain for &[FullEntry] {
+    async fn fetch_summary(&self, _: u64, hash: Hash) -> Result<Option<BlockSummary>> {
+        let mut summaries = self.iter().map(|entry| entry.block.block.summarize());
+        Ok(summaries.find(|summary| summary.hash() == hash))
+    }
+
+    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>> {
+        Ok(self.last().unwrap().state.clone())
+    }
+}
+
+#[tokio::test]
+async fn archive_ends_at_the_common_ancestor() {
+    // With lost blocks, only the outage shows the fork. An archive of 4 blocks has no abandoned one.
+    for (archived_count, lost_count) in [(9, 0), (9, 3), (9, 7), (4, 0), (4, 7)] {
+        let reader = create_reader();
+        let (verifier, genesis_state) = (reader.verifier(), MasterState::genesis(reader.genesis()));
+        let archived = extend_chain(verifier, &genesis_state, 600, archived_count);
+        let kept = extend_chain(verifier, archived[3].state.as_ref().unwrap(), 3_600, 9);
+        append_blocks(&reader, 1, &archived).await.unwrap();
+        let marker = create_progress(archived_count as u64);
+        reader.archive().write_progress("a", &marker).await.unwrap();
+        add_recovery(&reader, &kept[8], Vec::new());
+        (reader
+            .mark_abandoned_blocks(verifier.latest_epoch(), &&kept[lost_count..])
+            .await)
+            .unwrap();
+
+        let reader = reader.clone_without_cache();
+        // Every recovery rewinds a marker by at least one block.
+        let expected_height = 4.min(marker.master_height - 1);
+        assert_eq!(reader.read_progress().await, Ok(vec![expected_height]));
+        assert_eq!(
+            reader
+                .read_tip(false)
+                .await
+                .unwrap()
+                .unwrap()
+                .summary
+                .height,
+            4
+        );
+        append_blocks(&reader, 2, &kept).await.unwrap();
+        assert_blocks_stored(&reader, &[&archived[..4], &kept].concat()).await;
+    }
+}
