@@ -8,7 +8,7 @@ use std::sync::Arc;
 use rubicon_engine::Application;
 
 use crate::{
-    ArchiveReader, ArchivedMasterBlock, Result,
+    ArchiveError, ArchiveReader, ArchivedMasterBlock, Result,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     stream::{DIRECTORY_HEIGHTS, ObjectName, Stream, StreamObject},
@@ -16,7 +16,8 @@ use crate::{
 
 impl<A: Application> ArchiveReader<A> {
     /// The highest master block that no epoch start has dropped. A damaged object above it is an
-    /// error, unless `skips_damaged_objects`. The archive must be opened directly.
+    /// error, unless `skips_damaged_objects`, which also skips the blocks whose epoch start is
+    /// missing. The archive must be opened directly.
     pub async fn read_tip(
         &self,
         skips_damaged_objects: bool,
@@ -39,7 +40,12 @@ impl<A: Application> ArchiveReader<A> {
                 }
                 for name in stream.list_names(directory_height).await?.into_iter().rev() {
                     let mut result = self
-                        .find_last_block(&stream, &name, get_min_height(&tip))
+                        .find_last_block(
+                            &stream,
+                            &name,
+                            get_min_height(&tip),
+                            !skips_damaged_objects,
+                        )
                         .await;
                     if skips_damaged_objects {
                         result = ignore_invalid(result);
@@ -57,6 +63,7 @@ impl<A: Application> ArchiveReader<A> {
         stream: &Stream,
         name: &ObjectName,
         min_height: u64,
+        derives_starts: bool,
     ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
         let (first_height, mut last_height) = name.get_height_range().into_inner();
         if name.last_height.is_none() && last_height >= min_height {
@@ -70,10 +77,36 @@ impl<A: Application> ArchiveReader<A> {
                 .unwrap_or(0);
         }
         for height in (first_height.max(min_height)..=last_height).rev() {
+            if derives_starts {
+                self.derive_epoch_starts(height).await?;
+            }
             if let Some(block) = self.read_master_block(height).await? {
                 return Ok(Some(block));
             }
         }
         Ok(None)
+    }
+
+    /// Takes the starts that master block `height` needs from the last blocks of the earlier epochs.
+    /// A copy of a running archive can have a reconfiguration's blocks, and lack its directory.
+    async fn derive_epoch_starts(&self, height: u64) -> Result<()> {
+        let (known_epoch, mut last_blocks) = (self.verifier().latest_epoch().number(), Vec::new());
+        for ancestor_height in (1..=height).rev() {
+            let Some((block, _)) = self.find_unverified_block(ancestor_height).await? else {
+                return Ok(());
+            };
+            last_blocks.extend(
+                (block.full)
+                    .filter(|full| ancestor_height < height && full.block.epoch_end.is_some()),
+            );
+            if block.summary.epoch <= known_epoch {
+                break;
+            }
+        }
+        last_blocks.iter().rev().try_for_each(|block| {
+            let name = format!("archived master block {}", block.block.height);
+            (self.verifier().add_epoch_end(block))
+                .map_err(|error| ArchiveError::new_invalid(name, error))
+        })
     }
 }

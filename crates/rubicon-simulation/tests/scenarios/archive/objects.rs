@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use rubicon_archive::ArchiveError;
 use rubicon_network::{Channel, simulated::DeliveryKind};
-use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_simulation::{ChainParameters, MemberChange, run_scenario};
 use rubicon_types::{Hash, Role, ShardSet};
 
 use super::{
@@ -249,5 +249,29 @@ fn revision_of_an_idle_chain_is_archived_within_seconds() {
         let signed = cluster.sign_config_change(|config| config.fee = 5);
         assert!(cluster.commit_config_change(&signed, 15_000).await);
         directory.wait_until_archived(cluster, 7_000).await;
+    });
+}
+
+#[test]
+fn copy_without_the_start_of_a_reconfiguration_keeps_its_tip() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        let archiver = directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(3, 10_000).await;
+        crate::epochs::change_epoch(cluster, &[MemberChange::ReplaceCollator(0)]).await;
+        cluster.wait_for_blocks(3, 10_000).await;
+        archiver.stop().await;
+        let read_tip = async || {
+            directory
+                .create_reader(cluster)
+                .read_tip(false)
+                .await
+                .unwrap()
+                .unwrap()
+        };
+        let tip = read_tip().await;
+        let name = format!("epoch-{}/start", tip.summary.epoch);
+        fs::remove_file(&directory.list_objects(&name)[0]).unwrap();
+        assert_eq!(read_tip().await, tip);
     });
 }
