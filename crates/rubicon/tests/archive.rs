@@ -119,7 +119,8 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
     );
     let [payer, payee, other] =
         ["payer.key", "payee.key", "other.key"].map(|name| create_account(directory, name));
-    let payouts: String = (1..=8_000)
+    // These exceed the disk budget, so pruning does not wait for idle blocks.
+    let payouts: String = (1..=20_000)
         .map(|amount| format!("{other};{amount};{amount}\n"))
         .collect();
     fs::write(directory.join("hosts.toml"), hosts).unwrap();
