@@ -37,7 +37,7 @@ use rubicon_engine::Application;
 use rubicon_master::compute_quorum;
 use rubicon_network::Channel;
 use rubicon_store::{Location, RecordKey};
-use rubicon_types::{Hash, MonotonicUs, NodeId, ShardId, ShardSet, decode, encode};
+use rubicon_types::{Hash, MonotonicUs, NodeId, Role, ShardId, ShardSet, decode, encode};
 
 use crate::{
     blocks::BlockStore,
@@ -277,6 +277,15 @@ impl<A: Application> HistoryKeeper<A> {
             return;
         }
         let has_floors = self.is_synced() && !self.policy.has_released_blocks();
+        // A collator stops admission for an incomplete verifier, but not for a silent one.
+        let awaits_only_scrub =
+            !(self.is_scrubbed || self.is_full || self.has_gap || self.is_floor_outdated)
+                && self.unverified_height.is_none()
+                && self.covered_height > 0;
+        let role = self.process.network.get_topology().get_role(recipient);
+        if awaits_only_scrub && matches!(role, Some(Role::Collator { .. })) {
+            return;
+        }
         let is_intact = self.is_scrubbed && self.unverified_height.is_none();
         let report = StorageReport {
             is_full: self.is_full,

@@ -460,3 +460,41 @@ fn admission_stops_before_a_quorum_fills_and_resumes_with_the_archiver() {
         },
     );
 }
+
+#[test]
+fn first_scrub_after_a_peer_is_full_delays_its_pruning_but_not_admission() {
+    // Only the first verifier's unarchived blocks exceed half of its budget, so no other has scrubbed.
+    let mut parameters = create_archived_parameters();
+    parameters.disk_budgets_bytes = vec![1 << 30; 7];
+    parameters.disk_budgets_bytes[3] = MEDIUM_BUDGET_BYTES;
+    run_scenario(2, parameters, async |cluster| {
+        let full = cluster.chain.list_verifiers(SOURCE)[0];
+        (cluster.get_disk(full)).set_capacity_bytes(Some(2 * MEDIUM_BUDGET_BYTES));
+        cluster.wait_for_blocks(4, 10_000).await;
+        // No report from after a scrub arrives, as if the scrubs were slow.
+        let mut first_reports = std::collections::BTreeMap::new();
+        cluster.set_filter(move |delivery| {
+            let is_report = delivery.channel == Channel::Storage
+                && delivery.origin != full
+                && decode::<([u8; 11], Option<u64>)>(&delivery.payload).is_ok();
+            if !is_report {
+                return Some(delivery.payload);
+            }
+            let link = (delivery.origin, delivery.recipient);
+            let report: &Bytes = first_reports.entry(link).or_insert(delivery.payload);
+            let covered_height: u64 = decode(&report[2..10]).unwrap();
+            (covered_height == 0).then(|| report.clone())
+        });
+        start_traffic(cluster).await;
+        let is_over_budget = || {
+            assert!(!is_storage_full(cluster));
+            get_log_bytes(cluster, full) > MEDIUM_BUDGET_BYTES * 9 / 8
+        };
+        (cluster.wait_until("the log exceeds its budget", 100_000, is_over_budget)).await;
+        assert_eq!(cluster.get_event_count(RELEASE_EVENT), 0);
+        cluster.clear_filter();
+        let has_released = || cluster.get_event_count(RELEASE_EVENT) > 0;
+        (cluster.wait_until("the full verifier prunes", 5_000, has_released)).await;
+        cluster.get_disk(full).set_capacity_bytes(None);
+    });
+}
