@@ -51,8 +51,8 @@ impl fmt::Display for WaitReason {
                  start the other validators, or run `rubicon recover`"
             }
             Self::Clock => {
-                "waiting for the time from a quorum of validators; after a stop of over an \
-                 hour, check their clocks and run `rubicon confirm-clock`"
+                "waiting for the time from a quorum of validators whose clocks agree; check \
+                 their clocks, and after a stop of over an hour run `rubicon confirm-clock`"
             }
             Self::Migration => "waiting for a quorum of validators to migrate from 0.3.0",
             Self::IncompleteMigration => {

@@ -29,7 +29,9 @@ const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a follower waits for one validator before it asks all of them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
-/// How long a query waits for the remaining validators once a quorum has responded.
+/// How long a starting process waits after a query in which the validators disagreed.
+const DISAGREEMENT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
+/// How long a query waits for the remaining validators once its responses suffice.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 
 /// A validator's chain clock if `is_set`, and otherwise the time that it proposes to start at.
@@ -152,15 +154,18 @@ impl Clock {
         })
     }
 
-    /// Calls `request` for every validator, until a quorum has responded or all have failed.
+    /// Calls `request` for every validator, until all have ended, or a quorum has responded and
+    /// `choose` has a result.
     async fn collect_samples<F: Future<Output = Option<Sample>>>(
         &self,
         request: impl Fn(u16) -> F,
+        choose: impl Fn(&[Sample]) -> Option<i64>,
     ) -> Vec<Sample> {
         let validators = 0..self.count_validators() as u16;
         let mut requests: FuturesUnordered<_> = validators.map(request).collect();
         let mut samples = Vec::new();
-        while samples.len() < compute_quorum(self.count_validators())
+        while (samples.len() < compute_quorum(self.count_validators())
+            || choose(&samples).is_none())
             && let Some(sample) = requests.next().await
         {
             samples.extend(sample);
@@ -204,16 +209,19 @@ impl Clock {
 
     /// Asks every validator, until their responses decide the offset at which to start.
     async fn query_validators(&self) -> i64 {
+        let choose = |samples: &[Sample]| {
+            let estimate_us = self.read_local_times().estimate_offset_us();
+            rules::choose_start_us(samples, self.count_validators(), estimate_us)
+        };
         loop {
             self.update_gauges();
-            let samples = (self.collect_samples(|validator| self.poll_sample(validator))).await;
-            let times = self.read_local_times();
-            let estimate_us = times.estimate_offset_us();
-            if let Some(offset_us) =
-                rules::choose_start_us(&samples, self.count_validators(), estimate_us)
-            {
+            let request = |validator| self.poll_sample(validator);
+            let samples = self.collect_samples(request, choose).await;
+            if let Some(offset_us) = choose(&samples) {
                 return offset_us;
             }
+            let times = self.read_local_times();
+            let estimate_us = times.estimate_offset_us();
             if self.is_validator() && times.propose_offset_us().is_none() {
                 tracing::warn!(
                     gap_s =
@@ -221,6 +229,17 @@ impl Clock {
                     "the time since the last final block is not within 0 to 3600 s; \
                      correct this host's clock, or run `rubicon confirm-clock` if it is right"
                 );
+            }
+            if samples.len() >= compute_quorum(self.count_validators()) {
+                let offsets_ms: Vec<_> = (samples.iter())
+                    .map(|sample| sample.offset_us.saturating_sub(times.wall_clock_us) / 1000)
+                    .collect();
+                tracing::warn!(
+                    ?offsets_ms,
+                    "no quorum of validators agrees on the time; correct their wall clocks, \
+                     or run `rubicon confirm-clock` if those are right"
+                );
+                self.runtime.sleep(DISAGREEMENT_RETRY_INTERVAL).await;
             }
         }
     }
@@ -279,9 +298,13 @@ impl Clock {
     }
 
     async fn step_to_quorum(&self) {
-        let samples = (self.collect_samples(|validator| self.request_sample(validator))).await;
-        let step_us = rules::choose_step_us(&samples, self.count_validators());
-        if step_us != 0 {
+        let choose = |samples: &[Sample]| {
+            let wall_clock_us = self.read_local_times().wall_clock_us;
+            rules::choose_step_us(samples, self.count_validators(), wall_clock_us)
+        };
+        let request = |validator| self.request_sample(validator);
+        let samples = self.collect_samples(request, choose).await;
+        if let Some(step_us) = choose(&samples).filter(|&step_us| step_us != 0) {
             let step_us = self.limit_step_us(step_us);
             tracing::warn!(
                 step_ms = step_us / 1000,

@@ -6,6 +6,8 @@ use rubicon_master::compute_quorum;
 
 /// A clock that is this close to the validators' needs no correction.
 pub(super) const TOLERANCE_US: i64 = 250_000;
+/// Clocks that are this close support the same time.
+const MAX_SKEW_US: u64 = 1_000_000;
 /// The longest time since the last final block that needs no confirmation by the operators.
 const MAX_UNCONFIRMED_GAP_US: i64 = 3_600_000_000;
 /// The chain clock converges to a wall clock that is this close, and ignores any other.
@@ -73,7 +75,8 @@ impl LocalTimes {
 
 /// The offset at which a starting process sets its clock, if `samples` suffice to choose one.
 /// Running clocks take precedence once they must include an honest one. If they are so few that a
-/// faulty one may be the lowest that counts, the proposals decide between them.
+/// faulty one may be the lowest that counts, the proposals decide between them. A result that
+/// depends on proposals needs the support of a quorum.
 pub(super) fn choose_start_us(
     samples: &[Sample],
     validator_count: usize,
@@ -81,28 +84,56 @@ pub(super) fn choose_start_us(
 ) -> Option<i64> {
     let quorum = compute_quorum(validator_count);
     let faulty_count = validator_count - quorum;
-    let overall_us = select_offset_us(samples.iter(), faulty_count, local_estimate_us)
-        .filter(|_| samples.len() >= quorum);
+    let select_between = |min_us, max_us| {
+        let median_us = select_offset_us(samples.iter(), faulty_count, local_estimate_us)?;
+        let offsets_us = (samples.iter())
+            .map(|sample| (sample.estimate_offset_us(local_estimate_us)).clamp(min_us, max_us));
+        let start_us = median_us.clamp(min_us, max_us);
+        (count_supporters(offsets_us, start_us) >= quorum).then_some(start_us)
+    };
     let running = samples.iter().filter(|sample| sample.is_set);
     let Some(running_us) = select_offset_us(running.clone(), faulty_count, local_estimate_us)
     else {
-        return overall_us;
+        return select_between(i64::MIN, i64::MAX);
     };
     // This one is not below every honest clock, and `running_us` is not above all of them.
     let max_us = sort_offsets_us(running, local_estimate_us)[faulty_count];
     match max_us <= running_us.saturating_add(TOLERANCE_US) {
         true => Some(running_us),
-        false => Some(overall_us?.clamp(running_us, max_us)),
+        false => select_between(running_us, max_us),
     }
 }
 
-/// The step that returns a running clock to those of a quorum, or 0.
-pub(super) fn choose_step_us(samples: &[Sample], validator_count: usize) -> i64 {
+/// The step that returns a running clock to those of a quorum, if `samples` suffice to choose one.
+/// If the running clocks are split, `wall_clock_us` counts as one more supporter.
+pub(super) fn choose_step_us(
+    samples: &[Sample],
+    validator_count: usize,
+    wall_clock_us: i64,
+) -> Option<i64> {
     let quorum = compute_quorum(validator_count);
+    let faulty_count = validator_count - quorum;
     let running = samples.iter().filter(|sample| sample.is_set);
-    select_offset_us(running.clone(), validator_count - quorum, 0)
-        .filter(|_| running.count() >= quorum)
-        .unwrap_or(0)
+    let offsets_us = sort_offsets_us(running.clone(), 0);
+    let median_us =
+        select_offset_us(running, faulty_count, 0).filter(|_| offsets_us.len() >= quorum)?;
+    let has_quorum = |step_us| {
+        count_supporters(offsets_us.iter().copied().chain([wall_clock_us]), step_us) >= quorum
+    };
+    // This one is not above every honest clock.
+    let max_us = offsets_us[offsets_us.len() - faulty_count - 1];
+    if has_quorum(median_us) {
+        Some(median_us)
+    } else if has_quorum(max_us) {
+        Some(prefer_reference_us(max_us, 0))
+    } else {
+        // A large step back would make expired payments valid again.
+        (median_us > -(MAX_SKEW_US as i64) && median_us != 0).then_some(median_us)
+    }
+}
+
+fn count_supporters(offsets_us: impl Iterator<Item = i64>, time_us: i64) -> usize {
+    (offsets_us.filter(|offset_us| offset_us.abs_diff(time_us) <= MAX_SKEW_US)).count()
 }
 
 /// One interval's adjustment toward the wall clock.
@@ -113,8 +144,7 @@ pub(super) fn compute_slew_us(wall_clock_us: i64) -> i64 {
     }
 }
 
-/// The lower median of `samples`, but none of the highest `faulty_count`. `reference_us` replaces
-/// it if the two agree, because a local clock is more precise than a measurement over the network.
+/// The lower median of `samples`, but none of the highest `faulty_count`.
 fn select_offset_us<'a>(
     samples: impl Iterator<Item = &'a Sample>,
     faulty_count: usize,
@@ -123,9 +153,15 @@ fn select_offset_us<'a>(
     let offsets_us = sort_offsets_us(samples, reference_us);
     let max_index = offsets_us.len().checked_sub(faulty_count + 1)?;
     let offset_us = offsets_us[max_index.min((offsets_us.len() - 1) / 2)];
+    Some(prefer_reference_us(offset_us, reference_us))
+}
+
+/// Returns `reference_us` if `offset_us` agrees with it, because a local clock is more precise than
+/// a measurement over the network.
+fn prefer_reference_us(offset_us: i64, reference_us: i64) -> i64 {
     match is_within_tolerance(offset_us, reference_us) {
-        true => Some(reference_us),
-        false => Some(offset_us),
+        true => reference_us,
+        false => offset_us,
     }
 }
 
@@ -155,18 +191,26 @@ mod tests {
 
     #[test]
     fn start_needs_an_honest_running_clock_or_a_quorum() {
-        let cases: [(usize, &[i64], &[i64], _); 12] = [
+        let cases: [(usize, &[i64], &[i64], _); 20] = [
+            (4, &[], &[-DAY_US, -DAY_US, 5, 7], None),
+            (4, &[], &[5, DAY_US, DAY_US], None),
+            (2, &[], &[-DAY_US, 5], None),
+            (4, &[-DAY_US], &[-DAY_US, 5, 7], None),
+            (4, &[-DAY_US, 5], &[-DAY_US, 7], None),
             (4, &[5], &[DAY_US], None),
             (4, &[5, 7], &[DAY_US, DAY_US], Some(5)),
             (4, &[5, i64::MAX], &[], None),
-            (4, &[5, i64::MAX], &[3], Some(5)),
+            (4, &[5, i64::MAX], &[3], None),
+            (4, &[5, i64::MAX], &[3, 4], Some(5)),
             (4, &[i64::MIN, 5], &[], None),
-            (4, &[i64::MIN, 5], &[7], Some(5)),
+            (4, &[i64::MIN, 5], &[7], None),
+            (4, &[i64::MIN, 5], &[7, 9], Some(5)),
             (4, &[i64::MIN, 5], &[DAY_US, DAY_US], Some(5)),
             (4, &[i64::MIN, 5, 7], &[], Some(5)),
-            (4, &[], &[5, 7, DAY_US], Some(7)),
-            (7, &[5, i64::MAX, i64::MAX], &[3, 4], Some(5)),
-            (7, &[i64::MIN, i64::MIN, 5, 7], &[DAY_US], Some(5)),
+            (4, &[], &[5, 7, 9, DAY_US], Some(7)),
+            (7, &[5, i64::MAX, i64::MAX], &[1, 2, 3, 4], Some(5)),
+            (7, &[i64::MIN, i64::MIN, 5, 7], &[DAY_US], None),
+            (7, &[i64::MIN, i64::MIN, 5, 7], &[DAY_US; 3], Some(5)),
             (4, &[DAY_US - 9, DAY_US + 9], &[], Some(DAY_US)),
         ];
         for (validator_count, running_us, proposed_us, expected) in cases {
@@ -178,7 +222,10 @@ mod tests {
 
     #[test]
     fn running_clock_steps_only_to_a_running_quorum() {
-        let cases: [(&[i64], &[i64], _); 4] = [
+        let cases: [(&[i64], &[i64], _); 7] = [
+            (&[0, -DAY_US, -DAY_US], &[], 0),
+            (&[0, 0, -DAY_US, -DAY_US], &[], 0),
+            (&[0, -DAY_US, -DAY_US, -DAY_US], &[], -DAY_US),
             (&[0, -DAY_US], &[-DAY_US, -DAY_US], 0),
             (&[0, 9, DAY_US], &[], 0),
             (&[0, 9, -DAY_US], &[], 0),
@@ -186,7 +233,8 @@ mod tests {
         ];
         for (running_us, proposed_us, expected) in cases {
             let samples = create_samples(running_us, proposed_us);
-            assert_eq!(choose_step_us(&samples, 4), expected, "{samples:?}");
+            let step_us = choose_step_us(&samples, 4, 0).unwrap_or(0);
+            assert_eq!(step_us, expected, "{samples:?}");
         }
     }
 
@@ -198,7 +246,7 @@ mod tests {
             round_trip_us: 900_000,
         };
         assert!(sample.confirms_offset(0));
-        assert_eq!(choose_step_us(&[sample; 4], 4), 0);
+        assert_eq!(choose_step_us(&[sample; 4], 4, 0), Some(0));
     }
 
     #[test]

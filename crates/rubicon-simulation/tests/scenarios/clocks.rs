@@ -156,3 +156,43 @@ fn late_block_holds_no_payment_that_was_sent_after_its_time() {
         assert_eq!(external_counts[..2], [(TICK_MS, 0), (2 * TICK_MS, 1)]);
     });
 }
+
+#[test]
+fn reboot_with_half_of_the_clocks_wrong_waits_for_the_correction() {
+    for (validator_count, step_ms) in [(4, -39_000), (4, 1_800_000), (2, -39_000)] {
+        let parameters = ChainParameters {
+            validator_count,
+            committee_size: validator_count,
+            ..ChainParameters::default()
+        };
+        run_scenario(7, parameters, async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let wrong_nodes = &verifiers[..verifiers.len() / 2];
+            step_clocks(cluster, wrong_nodes, step_ms);
+            let (nodes, stopped_at_ms) = (cluster.chain.list_nodes(), cluster.runtime.now_ms());
+            cluster.inject_fault(&nodes, Fault::PowerLoss, 40_000).await;
+            cluster.sleep_ms(10_000).await;
+            assert!(cluster.get_master_state().time_ms <= stopped_at_ms);
+            step_clocks(cluster, wrong_nodes, -step_ms);
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn half_of_the_chain_clocks_do_not_move_the_others_back() {
+    run_scenario(8, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        // The boot clock of a frozen virtual machine stops.
+        let frozen_nodes = &cluster.chain.list_verifiers(SOURCE)[..2];
+        cluster
+            .inject_fault(frozen_nodes, Fault::Pause, 40_000)
+            .await;
+        for &id in frozen_nodes {
+            cluster.get_runtime(id).unwrap().adjust_clock(-40_000_000);
+        }
+        cluster.sleep_ms(RESUME_TIMEOUT_MS).await;
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+    });
+}

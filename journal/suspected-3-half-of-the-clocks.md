@@ -1,0 +1,20 @@
+# suspected-3: half of the clocks set chain time
+
+**Found by** an independent model that tested suspected bugs.
+
+**How it showed.** After a power loss, two of four validators booted 39 s behind, and a payment settled 33 s after its expiry. With two clocks 30 minutes ahead,
+chain time stayed ahead.
+
+**Cause.** The lower median of the first responses set the chain clock, however far they disagreed. A running clock had the same mistake: two frozen
+virtual machines of four moved the other validators back.
+
+**Fix.** A start that depends on proposals needs a quorum within 1 s of the result, and a query waits for slow validators until it has one. A running clock steps
+back by over 1 s only with a quorum, in which the local wall clock counts, so the frozen half steps forward. A Byzantine validator is one wrong clock.
+
+**Cost.** If all validators restart while one of four is down and another has a wrong clock, the chain waits for the correction. A validator that set its clock with a wrong
+quorum just before the others were corrected does not count either, until they run. Five rows of `start_needs_an_honest_running_clock_or_a_quorum` expected a start without
+an agreeing quorum, and now have one.
+
+**No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it. Its later correction looks like a wrong step, which chain time must not follow.
+
+**Tests.** `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.
