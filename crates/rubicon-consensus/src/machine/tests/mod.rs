@@ -1,6 +1,7 @@
 //! The rules of `docs/consensus.md`, one module per section. A test plays the peers, the engine and
 //! the disk. The leader's choice of a proposal's time and content is tested in `rubicon-master`.
 
+mod early_proposals;
 mod epoch_changes;
 mod fixture;
 mod followers;

@@ -9,6 +9,7 @@ use std::{
 use rubicon_master::{
     FinalMasterBlock, Finality, MasterBlock, MasterState, Proposal, QuorumCertificate, VoteSubject,
 };
+use rubicon_network::MAX_CONTROL_MESSAGE_BYTES;
 use rubicon_types::{Hash, MonotonicMs};
 
 use crate::{
@@ -17,16 +18,22 @@ use crate::{
         final_chain::FinalChain,
     },
     message::Checkpoint,
+    schedule::compute_next_term_start,
 };
 
 /// How long a missing block may still be in transit from the leader, and the delay after a failed fetch.
 const FETCH_DELAY_MS: u64 = 30;
 /// How long a fetch runs before another peer is asked. A later response is still used.
 const FETCH_RETRY_MS: u64 = 330;
+/// The limit on the encoded size of all unverified proposals. It covers the current view, the two
+/// adjacent views, and the first view of the next term.
+const MAX_UNVERIFIED_BYTES: usize = 4 * MAX_CONTROL_MESSAGE_BYTES;
 
 #[derive(Default)]
 pub(super) struct Proposals {
     entries: BTreeMap<Hash, Entry>,
+    /// The view and encoded size of each entry for which only its leader has voted.
+    unverified: BTreeMap<Hash, (u64, usize)>,
     /// The blocks for which [`Self::poll_state`] has waited since [`Self::fetch_missing_blocks`].
     missing_hashes: BTreeSet<Hash>,
     /// When each missing block is requested next, on the monotonic clock.
@@ -49,6 +56,39 @@ impl Proposals {
     pub fn insert(&mut self, hash: Hash, block: Arc<MasterBlock>, state: Option<Arc<MasterState>>) {
         let entry = (self.entries.entry(hash)).or_insert(Entry { block, state: None });
         entry.state = entry.state.take().or(state);
+        self.unverified.remove(&hash);
+    }
+
+    /// Holds the block of `proposal`. Beyond [`MAX_UNVERIFIED_BYTES`], the proposals furthest from
+    /// `current_view` are dropped; one that is notarized later is fetched.
+    pub fn insert_unverified(
+        &mut self,
+        proposal: Proposal,
+        block: Arc<MasterBlock>,
+        current_view: u64,
+    ) {
+        let (hash, view) = (proposal.block_hash, proposal.view);
+        if self.entries.contains_key(&hash) {
+            return;
+        }
+        let size_bytes = borsh::object_length(&block).unwrap_or(MAX_CONTROL_MESSAGE_BYTES);
+        self.insert(hash, block, None);
+        self.unverified.insert(hash, (view, size_bytes));
+        let next_term_view = compute_next_term_start(current_view);
+        let mut proposals = Vec::from_iter(std::mem::take(&mut self.unverified));
+        proposals.retain(|(hash, _)| self.entries.contains_key(hash));
+        proposals.sort_by_key(|(_, (view, _))| {
+            (view.abs_diff(current_view)).min(1 + view.abs_diff(next_term_view))
+        });
+        let mut total_bytes = 0;
+        for (hash, (view, size_bytes)) in proposals {
+            if total_bytes + size_bytes <= MAX_UNVERIFIED_BYTES {
+                total_bytes += size_bytes;
+                self.unverified.insert(hash, (view, size_bytes));
+            } else {
+                self.entries.remove(&hash);
+            }
+        }
     }
 
     pub fn get_block(&self, hash: &Hash) -> Option<Arc<MasterBlock>> {

@@ -363,21 +363,18 @@ impl Voting {
         vote: Vote,
         block: Arc<MasterBlock>,
     ) {
-        let VoteSubject::Notarize(Proposal {
-            view, block_hash, ..
-        }) = vote.subject
-        else {
+        let VoteSubject::Notarize(proposal @ Proposal { view, .. }) = vote.subject else {
             return;
         };
         // A block is held until the head reaches its height, so a faulty leader must not choose that freely.
         if peer == context.members.schedule.get_leader(view)
             && self.is_in_window(view)
             && block.height <= context.head.compute_max_height(view)
-            && block.hash() == block_hash
+            && block.hash() == proposal.block_hash
             && (self.pacemaker).handle_proposal(view, context.now.monotonic_ms)
         {
             context.record_block_step("proposal_received", &block);
-            self.proposals.insert(block_hash, block, None);
+            (self.proposals).insert_unverified(proposal, block, self.pacemaker.view());
             self.handle_vote(context, peer, vote, context.members.is_local(peer));
         }
     }
