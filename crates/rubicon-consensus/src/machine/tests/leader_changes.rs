@@ -121,6 +121,15 @@ fn timeouts_are_extended_by_eight_median_round_trips_up_to_3_s() {
 }
 
 #[test]
+fn timeouts_cover_a_distant_peer_while_the_quorum_needs_it() {
+    let mut fixture = Fixture::start_voting(3);
+    let leaders = [0, 1, 2].map(|term| fixture.get_term_leader(term));
+    let results = leaders.into_iter().zip([Some(0), Some(300), None]);
+    fixture.answer_probes(&Vec::from_iter(results));
+    assert_eq!(fixture.measure_timeout_ms(1), 3_400);
+}
+
+#[test]
 fn probe_timeout_doubles_only_if_most_probes_time_out_and_adds_no_slack() {
     for (round_trips_ms, expected_probe_ms, expected_leader_ms) in [
         ([None, Some(0), Some(0)], 400, 30),

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use rubicon_types::MonotonicMs;
+use rubicon_types::{MonotonicMs, compute_quorum};
 
 use crate::machine::{
     action::ConsensusAction,
@@ -27,9 +27,9 @@ pub(super) struct Prober {
     suspects: BTreeSet<u16>,
     is_probing: bool,
     probe_at_ms: MonotonicMs,
-    /// The timeout of the last round of probes, and whether most of them reached it.
+    /// The timeout of the last round of probes, and whether a peer that a quorum needs reached it.
     timeout_ms: u64,
-    have_most_timed_out: bool,
+    is_timeout_too_short: bool,
     /// The head's height at the start of the current comparison interval, and the interval's end.
     compared_height: Option<u64>,
     compare_at_ms: MonotonicMs,
@@ -52,7 +52,9 @@ impl Prober {
             result.is_voting.is_none() && result.round_trip_ms >= self.timeout_ms
         };
         let timeout_count = results.iter().filter(has_timed_out).count();
-        self.have_most_timed_out = 2 * timeout_count > results.len();
+        let voters = (results.iter()).filter(|result| result.is_voting == Some(true));
+        self.is_timeout_too_short =
+            timeout_count > 0 && voters.count() < count_needed_peers(results);
         // If all are late, the cause is the timeout, and not any one leader.
         if timeout_count > 1 && timeout_count == results.len() {
             return;
@@ -64,10 +66,7 @@ impl Prober {
             .map(|result| result.leader);
         self.suspects = (failed_leaders.chain(self.suspects.take(&current_leader))).collect();
 
-        let round_trips_ms = (results.iter())
-            .filter_map(|result| result.is_voting.map(|_| result.round_trip_ms))
-            .collect();
-        context.slack_ms = compute_slack_ms(context.slack_ms, round_trips_ms);
+        context.slack_ms = compute_slack_ms(context.slack_ms, results);
         metrics::gauge!("rubicon_master_timeout_slack_seconds").set(context.slack_ms as f64 / 1e3);
     }
 
@@ -80,8 +79,8 @@ impl Prober {
                 .filter(|&leader| !members.is_local(leader))
                 .take(PROBED_LEADER_COUNT)
                 .collect();
-            // Only an answer measures the delay, so the timeout doubles until most arrive.
-            let backoff_ms = u64::from(self.have_most_timed_out) * 2 * self.timeout_ms;
+            // Only an answer measures the delay, so the timeout doubles until enough arrive.
+            let backoff_ms = u64::from(self.is_timeout_too_short) * 2 * self.timeout_ms;
             self.timeout_ms = backoff_ms.clamp(
                 PROBE_TIMEOUT_MS + context.slack_ms,
                 PROBE_TIMEOUT_MS + MAX_SLACK_MS,
@@ -103,10 +102,19 @@ impl Prober {
     }
 }
 
-/// Rises at once with the lower median, which a slow minority cannot move, and decays slowly.
-fn compute_slack_ms(previous_ms: u64, mut round_trips_ms: Vec<u64>) -> u64 {
-    round_trips_ms.sort_unstable();
-    let median_ms = round_trips_ms.get(round_trips_ms.len().saturating_sub(1) / 2);
-    let measured_ms = median_ms.map_or(0, |median_ms| median_ms * ROUND_TRIPS_PER_SLACK);
+/// The number of peers in a quorum of this validator and the probed ones.
+fn count_needed_peers(results: &[ProbeResult]) -> usize {
+    compute_quorum(results.len() + 1) - 1
+}
+
+/// Rises at once with the round trip that completes a quorum, and decays slowly.
+fn compute_slack_ms(previous_ms: u64, results: &[ProbeResult]) -> u64 {
+    let mut answers: Vec<_> = (results.iter())
+        .filter_map(|result| Some((!result.is_voting?, result.round_trip_ms)))
+        .collect();
+    answers.sort_unstable();
+    answers.truncate(count_needed_peers(results));
+    let round_trips_ms = answers.into_iter().map(|(_, round_trip_ms)| round_trip_ms);
+    let measured_ms = round_trips_ms.max().unwrap_or(0) * ROUND_TRIPS_PER_SLACK;
     measured_ms.max(previous_ms * 3 / 4).min(MAX_SLACK_MS)
 }
