@@ -57,3 +57,25 @@ fn notarization_and_its_block_are_durable_before_the_finalize_vote() {
         }
     });
 }
+
+#[test]
+fn chain_advances_with_slow_syncs_on_needed_validators() {
+    for (slow_count, sync_ms) in [(1, 1_200), (1, 2_500), (3, 2_500), (1, 8_000), (3, 8_000)] {
+        simulate(1, |context| async move {
+            let mut cluster = Cluster::start(context, 4).await;
+            cluster.crash_node(3);
+            let delay = Duration::from_millis(sync_ms);
+            for disk in &cluster.disks[..slow_count] {
+                disk.set_sync_delay(delay..=delay);
+            }
+            cluster.sleep_ms(15 * sync_ms).await;
+            let first_height = cluster.get_chain(0).get_state().height;
+            cluster.sleep_ms(100 * sync_ms).await;
+            let block_count = cluster.get_chain(0).get_state().height - first_height;
+            assert!(
+                block_count >= 20,
+                "{block_count} blocks with slow_count {slow_count} and sync_ms {sync_ms}"
+            );
+        });
+    }
+}

@@ -165,7 +165,8 @@ impl Validator {
                 parent_hash,
                 block_hash,
             } => {
-                let verification = Verification::new(call, view, parent_hash, block_hash);
+                let slack_ms = voting.get_vote_slack_ms();
+                let verification = Verification::new(call, view, parent_hash, block_hash, slack_ms);
                 self.calls.insert(call, Call::Verification(verification));
             }
             ConsensusEvent::CertificationRequested(call, hash) => {

@@ -18,6 +18,11 @@ const FINALIZATION_TIMEOUT_MS: u64 = 800;
 /// Suspicion is ignored after this many terms without a finalization, in case it is wrong.
 const MAX_SKIPPED_TERMS: u64 = 16;
 const MAX_TIMEOUT_FACTOR: u64 = 4;
+/// A proposal, a notarize vote and a finalize vote each wait for a sync, which can queue behind another.
+const VOTE_DELAYS_PER_SLACK: u64 = 6;
+/// The ordinary timeouts cover a shorter time from a vote to its certificate.
+const MIN_VOTE_DELAY_MS: u64 = 500;
+const MAX_VOTE_SLACK_MS: u64 = 120_000;
 
 const RETRY_INTERVAL_MS: u64 = 200;
 /// The first attempt, counted from 0, at which a nullify vote goes to every validator.
@@ -55,6 +60,12 @@ pub(super) struct Pacemaker {
     slow_term_count: u64,
     attempt_count: u64,
     retry_at_ms: MonotonicMs,
+    /// When the first nullify vote of the current view was due.
+    timed_out_at_ms: Option<MonotonicMs>,
+    /// The time from that vote to the nullification, in the last terms since a finalization.
+    /// Several are kept, because an outage makes one of them long.
+    vote_delays_ms: [u64; 3],
+    vote_slack_ms: u64,
 }
 
 impl Pacemaker {
@@ -70,11 +81,20 @@ impl Pacemaker {
             slow_term_count: 0,
             attempt_count: 0,
             retry_at_ms: MonotonicMs::ZERO,
+            timed_out_at_ms: None,
+            vote_delays_ms: [0; 3],
+            vote_slack_ms: 0,
         }
     }
 
     pub fn view(&self) -> u64 {
         self.view
+    }
+
+    /// The extension of the timeouts while a quorum's votes are slow, as they are with a slow disk.
+    /// Probes do not measure that.
+    pub fn get_vote_slack_ms(&self) -> u64 {
+        self.vote_slack_ms
     }
 
     pub fn get_stalled_ms(&self, now_ms: MonotonicMs) -> u64 {
@@ -83,6 +103,7 @@ impl Pacemaker {
 
     pub fn enter_view(&mut self, view: u64) {
         (self.view, self.attempt_count, self.retry_at_ms) = (view, 0, MonotonicMs::ZERO);
+        self.timed_out_at_ms = None;
     }
 
     pub fn restart_timeout(&mut self, now_ms: MonotonicMs) {
@@ -90,6 +111,9 @@ impl Pacemaker {
     }
 
     pub fn handle_finalization(&mut self, view: u64, now_ms: MonotonicMs) {
+        let latency_ms = (self.proposed_at_ms.get(&view)).map_or(0, |&time_ms| now_ms - time_ms);
+        self.vote_slack_ms = (4 * latency_ms).clamp(self.vote_slack_ms / 2, self.vote_slack_ms);
+        self.vote_delays_ms.fill(0);
         self.finalized_view = view;
         (self.finalized_at_ms, self.progress_at_ms) = (now_ms, now_ms);
         (self.nullified_term_count, self.slow_term_count) = (0, 0);
@@ -98,6 +122,12 @@ impl Pacemaker {
 
     pub fn handle_nullification(&mut self, was_leader_suspected: bool, now_ms: MonotonicMs) {
         self.progress_at_ms = now_ms;
+        self.vote_delays_ms.rotate_right(1);
+        self.vote_delays_ms[0] = self.timed_out_at_ms.map_or(0, |time_ms| now_ms - time_ms);
+        if let Some(delay_ms @ MIN_VOTE_DELAY_MS..) = self.vote_delays_ms.into_iter().min() {
+            self.vote_slack_ms =
+                (VOTE_DELAYS_PER_SLACK * delay_ms).clamp(self.vote_slack_ms, MAX_VOTE_SLACK_MS);
+        }
         self.nullified_term_count += 1;
         self.slow_term_count += u64::from(!was_leader_suspected);
     }
@@ -129,13 +159,13 @@ impl Pacemaker {
         let deadline_ms = if let Some((_, &proposed_at_ms)) = oldest_proposal {
             proposed_at_ms.max(self.progress_at_ms) + FINALIZATION_TIMEOUT_MS * factor
         } else if conditions.is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS {
-            self.progress_at_ms + SUSPECT_TIMEOUT_MS
+            return self.progress_at_ms + SUSPECT_TIMEOUT_MS + conditions.slack_ms;
         } else if self.nullified_term_count > 0 {
             self.progress_at_ms + FIRST_PROPOSAL_TIMEOUT_MS * factor
         } else {
             self.progress_at_ms + PROPOSAL_TIMEOUT_MS
         };
-        deadline_ms + conditions.slack_ms
+        deadline_ms + conditions.slack_ms.max(self.vote_slack_ms)
     }
 
     /// Returns how to send a nullify vote for the current view, if one is due.
@@ -145,6 +175,7 @@ impl Pacemaker {
         }
         let is_broadcast = self.attempt_count % ATTEMPTS_PER_BROADCAST == FIRST_BROADCAST_ATTEMPT;
         self.attempt_count += 1;
+        self.timed_out_at_ms.get_or_insert(now_ms);
         self.retry_at_ms = now_ms + RETRY_INTERVAL_MS + conditions.slack_ms / 4;
         Some(match is_broadcast {
             true => Routing::Broadcast,

@@ -27,6 +27,8 @@ pub(super) struct Verification {
     pub view: u64,
     parent_hash: Hash,
     block_hash: Hash,
+    /// Extends [`MAX_TIME_LAG_MS`], because a proposal waits for its leader's sync.
+    vote_slack_ms: u64,
     /// `None` until the block and its parent's state are available.
     transition: Option<Transition>,
     /// The number of running signature checks. `None` until they have started.
@@ -45,12 +47,19 @@ struct Transition {
 }
 
 impl Verification {
-    pub fn new(call: CallId, view: u64, parent_hash: Hash, block_hash: Hash) -> Self {
+    pub fn new(
+        call: CallId,
+        view: u64,
+        parent_hash: Hash,
+        block_hash: Hash,
+        vote_slack_ms: u64,
+    ) -> Self {
         Self {
             call,
             view,
             parent_hash,
             block_hash,
+            vote_slack_ms,
             transition: None,
             job_count: None,
             job_error: None,
@@ -107,7 +116,9 @@ impl Verification {
             && let Some(block) = proposals.get_block(&self.block_hash)
             && let Some(parent) = proposals.poll_state(context, self.parent_hash)
         {
-            self.transition = Some(Transition::new(context, intake, self.view, parent, block)?);
+            let max_lag_ms = MAX_TIME_LAG_MS + context.slack_ms.max(self.vote_slack_ms);
+            let transition = Transition::new(context, intake, self.view, parent, block, max_lag_ms);
+            self.transition = Some(transition?);
         }
         let Some(transition) = &mut self.transition else {
             return Ok(false);
@@ -133,9 +144,9 @@ impl Transition {
         view: u64,
         parent: Arc<MasterState>,
         block: Arc<MasterBlock>,
+        max_lag_ms: u64,
     ) -> Result<Self, String> {
         let (now_ms, time_ms) = (context.now.chain_ms, block.time_ms);
-        let max_lag_ms = MAX_TIME_LAG_MS + context.slack_ms;
         if now_ms.saturating_sub(time_ms) > max_lag_ms {
             return Err(format!(
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"

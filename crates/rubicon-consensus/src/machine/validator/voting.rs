@@ -121,6 +121,11 @@ impl Voting {
         self.guard.is_voting()
     }
 
+    /// See [`Pacemaker::get_vote_slack_ms`].
+    pub fn get_vote_slack_ms(&self) -> u64 {
+        self.pacemaker.get_vote_slack_ms()
+    }
+
     /// Makes the nullify vote due, if `view` is the current one.
     pub fn abandon_view(&mut self, view: u64) {
         self.pacemaker.abandon_view(view);
