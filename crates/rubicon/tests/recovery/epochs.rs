@@ -14,9 +14,14 @@ use crate::{
     loss::archive_payment,
 };
 
-#[test]
-fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
+/// Runs `commands_before_backup`, and then `recovery_command` twice from one backup. `receipt.json` is
+/// that of a payment between the two, and `second.json` is the checkpoint after them.
+pub fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Chain {
     let (chain, payer, payee) = start_chain(22);
+    chain.supervisor().stop_all().unwrap();
+    for command in commands_before_backup {
+        chain.run_command(command);
+    }
     let backup = tempfile::tempdir().unwrap();
     let run_script = |script| {
         chain.supervisor().stop_all().unwrap();
@@ -28,12 +33,12 @@ fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
         assert!(command.status().unwrap().success());
     };
     run_script(r#"cp -a "$CHAIN"/* "$BACKUP""#);
-    chain.run_command("recover resume");
+    chain.run_command(recovery_command);
     chain.start_all();
     let receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 5000));
 
     run_script(r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#);
-    chain.run_command("recover resume");
+    chain.run_command(recovery_command);
     chain.start_all();
     chain.assert_credits(payee, &[1]);
     chain.verify_receipt(&receipt);
@@ -42,7 +47,12 @@ fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
         chain.run_client("checkpoint"),
     )
     .unwrap();
-    chain.assert_refusal(
+    chain
+}
+
+#[test]
+fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
+    recover_twice(&[], "recover resume").assert_refusal(
         "verify receipt.json --genesis genesis.json --checkpoint second.json",
         "epoch 2",
     );

@@ -197,8 +197,8 @@ fn chain_without_an_archiver_is_restored_from_the_archive_of_its_indexer() {
     chain.assert_credits(payee, &[1, 20]);
 }
 
-#[test]
-fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
+/// Returns a chain with wiped disks and an approved plan. Only the disks' backups have its first payment.
+pub fn approve_plan_without_history() -> Chain {
     let chain = Chain::start(ChainSpec::for_test_chain(15, 2, 1));
     archive_payment(&chain, 1);
     chain.supervisor().stop_all().unwrap();
@@ -221,7 +221,13 @@ fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
     chain.wipe_disks(&[&replicas[..], &chain.list_nodes(RoleKind::Indexer)].concat());
     chain.run_command("recover propose --plan plan");
     chain.run_command("recover approve --plan plan");
-    chain.restore_disks(&replicas);
+    chain
+}
+
+#[test]
+fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
+    let chain = approve_plan_without_history();
+    chain.restore_disks(&chain.list_all_replicas());
     chain.run_command("recover apply --plan plan");
     chain.start_all();
     chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300]);
