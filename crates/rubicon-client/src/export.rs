@@ -66,24 +66,27 @@ impl Client {
     /// The last height of an export without `follow`: `to_height`, or the shard's newest if that is lower.
     ///
     /// Unless `to_height` is known to be final, it needs a master state that is at most 5 s old, and
-    /// fails with `UNAVAILABLE` if none arrives within [`READ_TIMEOUT`].
+    /// fails with `UNAVAILABLE` if none arrives within [`READ_TIMEOUT`]. Only a state that arrives during
+    /// the call lowers `to_height`.
     pub async fn resolve_export_end(
         &self,
         shard: ShardId,
         to_height: Option<u64>,
     ) -> Result<u64, ClientError> {
+        let mut states = self.watch_states();
+        let known_state = self.get_state().await?;
+        // The caller may know a block that became final after `known_state`.
+        let min_master_height = known_state.height + u64::from(to_height.is_some());
         let to_height = to_height.unwrap_or(u64::MAX);
         let get_height = |state: &MasterState| state.shards[shard.index()].header.height;
         let is_sufficient = |state: &MasterState| {
             let age = Duration::from_millis(get_unix_time_ms().abs_diff(state.time_ms));
             // A chain that is seen to advance is current even if the wall clock is wrong.
             let sample = self.routing().get_time_sample();
-            get_height(state) >= to_height
-                || age <= MAX_STATE_AGE
-                || sample.is_some_and(|sample| sample.get_age() <= MAX_STATE_AGE)
+            let is_current = age <= MAX_STATE_AGE
+                || sample.is_some_and(|sample| sample.get_age() <= MAX_STATE_AGE);
+            get_height(state) >= to_height || (is_current && state.height >= min_master_height)
         };
-        let mut states = self.watch_states();
-        let known_state = self.get_state().await?;
         match timeout(READ_TIMEOUT, states.wait_for_state(is_sufficient)).await {
             Ok(state) => Ok(get_height(&state).min(to_height)),
             Err(_) => {

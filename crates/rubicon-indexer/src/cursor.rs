@@ -53,7 +53,10 @@ impl Indexer {
         let (now_ms, mut tips) = (self.get_time_ms(), self.get_database().tip.subscribe());
         let shard =
             Address(parse_field("address", &request.address)?).shard(tips.borrow().shard_count);
-        let cursor_time_ms = now_ms + CLOCK_TOLERANCE_MS;
+        // After a start, the clock can be behind by any amount until a replica has reported its head.
+        let head = self.0.history.get_state_proof();
+        let head_time_ms = head.map_or(u64::MAX, |proof| proof.summary().time_ms);
+        let cursor_time_ms = head_time_ms.max(now_ms + CLOCK_TOLERANCE_MS);
         let decision = tips.wait_for(|tip| {
             !is_beyond_tip(tip, shard, &request.cursor)
                 || tip.get_time_ms() >= cursor_time_ms

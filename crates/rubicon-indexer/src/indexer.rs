@@ -27,6 +27,7 @@ use crate::{
     fork::ForkGuard,
     gaps::{count_incomplete_heights, wait_for_restored_block},
     offline::{CHECKPOINT_REQUEST_FILE, INDEX_DIRECTORY, LOCK_FILE, list_generations},
+    references::MISSING_REFERENCES_MESSAGE,
     service::Limits,
     tip::Tip,
     v1,
@@ -282,10 +283,9 @@ impl IndexerConfig {
                 "it has other shards or a shorter retention window".to_owned(),
             ));
         }
-        if database.lacks_references()? {
-            return Err(IndexerError::Damaged(
-                "it lacks the references of other shards' payments".to_owned(),
-            ));
+        // The index may hold history that the archive has lost, so only the operator can discard it.
+        if database.lacks_references {
+            tracing::warn!("{MISSING_REFERENCES_MESSAGE}");
         }
         database.update_tip(|tip| tip.retention_ms = expected.retention_ms);
         Ok(database)

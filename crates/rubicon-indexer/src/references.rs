@@ -15,6 +15,9 @@ use crate::{
     source::LoadedBlock,
 };
 
+pub(crate) const MISSING_REFERENCES_MESSAGE: &str = "a search by reference needs a rebuild, because an earlier \
+    release made this index of only some shards. If the archive is complete, stop the indexer and delete its index directory";
+
 impl Reader<'_> {
     /// Stores the references of `blocks`, whose shards are not indexed, as of the chain time `time_ms`.
     pub fn write_references(&self, blocks: &[LoadedBlock], time_ms: u64) {

@@ -54,6 +54,10 @@ impl Reader<'_> {
         cursor_time_ms: u64,
     ) -> Result<StatementPage> {
         check_filters(request)?;
+        if self.database.lacks_references && !request.reference.is_empty() {
+            let message = crate::references::MISSING_REFERENCES_MESSAGE.to_owned();
+            return Err(IndexerError::new_request(Code::Unavailable, message));
+        }
         let account = Address(parse_field("address", &request.address)?);
         let shard = self.get_shard(&account);
         let tip = self.tip.get_shard(shard)?;

@@ -145,3 +145,17 @@ async fn old_master_state_does_not_shorten_an_export() {
     let error = blocks.recv().await.unwrap_err();
     assert!(error.message.contains("pass --to 1"), "{error}");
 }
+
+#[tokio::test]
+async fn state_from_before_the_request_does_not_lower_its_last_height() {
+    let (chain_info, collators) = start_collators();
+    let mut state = mock::create_state(1, 0, 0);
+    state.time_ms = rubicon_client::get_unix_time_ms();
+    let block = mock::finalize_state(&state, &mock::get_validator_key());
+    for collator in &collators {
+        (collator.summary).send_replace(mock::create_summary(state.clone(), &block));
+    }
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let end = client.resolve_export_end(Default::default(), Some(2)).await;
+    assert_eq!(end.unwrap_err().code, rubicon_client::Code::Unavailable);
+}

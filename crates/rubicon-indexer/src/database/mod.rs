@@ -50,6 +50,8 @@ pub(crate) struct Database {
     pub verifier: FinalityVerifier,
     /// The first damage that a read found.
     pub damage: SetOnce<String>,
+    /// Whether a release up to 0.5.0, which stored no other shards' references, indexed a part of the shards.
+    pub lacks_references: bool,
     sequence_numbers: SequenceNumberCounter,
     expiry: Arc<Expiry>,
 }
@@ -100,7 +102,11 @@ impl Database {
             (verifier.add_epoch_starts(&starts))
                 .map_err(|error| IndexerError::Damaged(error.to_string()))?;
         }
+        let reference_row = index.get(REFERENCE_HEIGHT_KEY, LATEST)?;
+        let reference_height = reference_row.as_deref().map_or(Ok(0), decode_row::<u64>)?;
         let database = Self {
+            lacks_references: tip.shards.len() < tip.shard_count.into()
+                && reference_height < tip.get_master_height(),
             verifier,
             index,
             content,
@@ -121,16 +127,6 @@ impl Database {
     /// Whether a recovery has dropped the newest indexed master block.
     pub fn is_dropped(&self) -> bool {
         (self.get_tip().get_summary()).is_some_and(|summary| self.verifier.is_dropped(summary))
-    }
-
-    /// Whether a release up to 0.5.0, which stored no other shards' references, indexed a part of the shards.
-    pub fn lacks_references(&self) -> Result<bool> {
-        let (tip, value) = (
-            self.get_tip(),
-            self.index.get(REFERENCE_HEIGHT_KEY, LATEST)?,
-        );
-        let master_height = value.as_deref().map_or(Ok(0), decode_row::<u64>)?;
-        Ok(tip.shards.len() < tip.shard_count.into() && master_height < tip.get_master_height())
     }
 
     pub fn update_tip(&self, update: impl FnOnce(&mut Tip)) {
@@ -184,9 +180,13 @@ impl Database {
             tip.get_gap_details(),
             self.verifier.list_epoch_starts(),
         ));
+        let reference_height = match self.lacks_references {
+            true => 0,
+            false => tip.get_master_height(),
+        };
         let height_row = (
             REFERENCE_HEIGHT_KEY.into(),
-            encode(&tip.get_master_height()).into(),
+            encode(&reference_height).into(),
         );
         self.insert_rows(
             &self.index,

@@ -9,6 +9,7 @@ mod faults;
 mod known_issues;
 mod migration;
 mod rebuild;
+mod restarts;
 mod statements;
 mod traces;
 

@@ -7,7 +7,7 @@ use super::{
     amount::{CurrencySource, fetch_named_currency, is_number, is_split_number},
     map_records,
     records::Record,
-    units::{select_code, split_header_unit},
+    units::select_code,
 };
 
 /// Fails if bytes could not be decoded. They may have named a currency.
@@ -29,7 +29,7 @@ pub fn check_amount_columns(
 ) -> Result<()> {
     for (index, name) in column_names.iter().enumerate() {
         ensure!(
-            index == columns.amount || split_header_unit(name, schema.amount_name).is_none(),
+            index == columns.amount || !name.to_lowercase().contains(schema.amount_name),
             "the columns {:?} and {name:?} could both be the {}; rename the one to ignore",
             column_names[columns.amount],
             schema.amount_name
@@ -95,10 +95,22 @@ fn check_commas(
     columns: &Columns,
     is_fraction_length: impl Fn(usize) -> bool,
 ) -> Result<()> {
-    let could_next_be_amount = is_number(record.get_cell(columns.amount + 1));
+    let (amount, next) = (
+        record.get_cell(columns.amount),
+        record.get_cell(columns.amount + 1),
+    );
+    let could_next_be_amount = is_number(next);
+    let has_unspaced_delimiter =
+        could_next_be_amount && record.text.contains(&format!("{amount},{next}"));
     let indexes = (columns.recipient + 1..=columns.amount).rev();
     for index in indexes.filter(|&index| index == columns.amount || could_next_be_amount) {
         let (left, right) = (record.get_cell(index), record.get_cell(index + 1));
+        // A comma with a space is punctuation, in a row whose other commas have none.
+        let phrase = format!("{left}, {right}");
+        ensure!(
+            !(has_unspaced_delimiter && record.text.contains(&phrase)),
+            "{phrase:?} could be one cell or two; quote one cell, or delete the space between two"
+        );
         let joined = format!("{left},{right}");
         ensure!(
             !(is_split_number(left, right, &is_fraction_length) && record.text.contains(&joined)),

@@ -490,3 +490,40 @@ fn files_with_one_reading_are_accepted() {
         assert_eq!(rows.expect(template)[0].1, 25_000, "{template:?}");
     }
 }
+
+#[test]
+fn currencies_commas_and_amount_columns_are_found_in_any_spelling() {
+    assert_refusals(
+        create_currency("USD", 2),
+        &[
+            (
+                "to,amount (USD),payoutCurrency\n@,150000,jpy",
+                "row 2 names jpy",
+            ),
+            (
+                "to,amount (USD),code\n@,15,Usd\n@,15,Eur",
+                "row 3 names Eur",
+            ),
+            (
+                "to,amount (cents),unit\n@,15,EUR\n@,16,n/a",
+                "row 2 names EUR",
+            ),
+            (
+                "to,amount (cents),asset\n@,15,USD\n@,16,BTC",
+                "row 3 names BTC",
+            ),
+            (
+                "to,memo,amount (USD),note\n@,May, 2026,250.00",
+                "\"May, 2026\" could be one",
+            ),
+            (
+                "to,amount (USD),net amount\n@,15.00,12.00",
+                "could both be the amount",
+            ),
+            (
+                "to,Amount,AmountDue\n@,15 USD,12 USD",
+                "could both be the amount",
+            ),
+        ],
+    );
+}

@@ -120,9 +120,10 @@ pub fn check_units(
     if let Some(currency) = &currency {
         let is_code_declared =
             plain.is_none() || matches!(columns.header_unit, Some(HeaderUnit::Currency(_)));
-        for (number, name) in &mentions {
+        for mention in &mentions {
+            let (number, name) = (mention.number, mention.text);
             ensure!(
-                !is_foreign_currency(name, &currency.code, is_code_declared),
+                !is_foreign_currency(mention, &currency.code, is_code_declared),
                 "row {number} names {name}, but the chain's currency is {0}. If every amount is in {0}, delete that text",
                 currency.code
             );
@@ -154,8 +155,8 @@ pub fn check_units(
             other.number,
             other.get_cell(columns.amount)
         )
-    } else if let Some((number, name)) = mentions.first() {
-        format!("row {number} names {name}")
+    } else if let Some(mention) = mentions.first() {
+        format!("row {} names {}", mention.number, mention.text)
     } else if currency.is_some() {
         bail!(MissingUnit(describe_error("the file names no unit")));
     } else {
