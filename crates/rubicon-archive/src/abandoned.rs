@@ -10,7 +10,7 @@ use rubicon_master::{BlockSummary, MasterState};
 use rubicon_types::{Epoch, Hash};
 
 use crate::{
-    ArchiveReader, Result,
+    Archive, ArchiveReader, Result,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
@@ -112,10 +112,7 @@ impl<A: Application> ArchiveReader<A> {
             .into_iter()
             .rev()
         {
-            let stream = Stream::new(self.archive(), earlier, MASTER_STREAM);
-            for height in stream.list_directory_heights().await? {
-                directories.push((stream.clone(), height));
-            }
+            directories.extend(self.archive().list_master_directories(earlier).await?);
         }
         Ok(directories)
     }
@@ -126,8 +123,20 @@ impl<A: Application> ArchiveReader<A> {
     }
 }
 
+impl Archive {
+    /// The stream and first height of each directory of master blocks in `epoch`, newest first.
+    pub(crate) async fn list_master_directories(&self, epoch: u32) -> Result<Vec<(Stream, u64)>> {
+        let stream = Stream::new(self, epoch, MASTER_STREAM);
+        let heights = stream.list_directory_heights().await?;
+        Ok(heights
+            .into_iter()
+            .map(|height| (stream.clone(), height))
+            .collect())
+    }
+}
+
 /// The state at the end of the newest object that has one, and starts at or below `height`.
-async fn read_nearest_state(
+pub(crate) async fn read_nearest_state(
     directories: &[(Stream, u64)],
     height: u64,
 ) -> Result<Option<Arc<MasterState>>> {

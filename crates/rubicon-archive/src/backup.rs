@@ -1,16 +1,19 @@
 //! Adds the objects of a backup to an archive, without replacing an intact one.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use bytes::Bytes;
 use futures::TryStreamExt;
 use rubicon_types::ApprovedEpochStart;
 
 use crate::{
     Archive, ArchiveError, Result,
+    abandoned::read_nearest_state,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::decode_object,
     shard_blocks::ShardObject,
-    stream::{ObjectName, Stream},
+    stream::{ObjectName, Stream, StreamObject, StreamReader},
 };
 
 /// The result of [`Archive::restore_backup`].
@@ -24,8 +27,13 @@ pub struct RestoreReport {
     pub damage: Vec<ArchiveError>,
 }
 
+fn parse_epoch(name: &str) -> Option<u32> {
+    name.strip_prefix("epoch-")?.split_once('/')?.0.parse().ok()
+}
+
 impl Archive {
-    /// Copies the blocks, snapshots and epoch starts of `backup`, but not its progress markers.
+    /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
+    /// is missing or empty here. It writes nothing if `backup` holds another branch.
     /// Legacy objects get new names, because theirs may have other content here. Idempotent.
     pub async fn restore_backup(&self, backup: &Self) -> Result<RestoreReport> {
         let listing = backup.get_store()?.list(None);
@@ -36,7 +44,11 @@ impl Archive {
         for name in names.iter().filter(|name| name.ends_with("/start")) {
             self.compare_epoch_start(backup, name).await?;
         }
+        for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch(name))) {
+            self.compare_master_blocks(backup, epoch).await?;
+        }
         let mut report = RestoreReport::default();
+        // The markers sort after the objects that they claim.
         for name in names {
             match self.restore_object(backup, &name).await {
                 Ok(Some(true)) => report.added_count += 1,
@@ -60,11 +72,65 @@ impl Archive {
         }
     }
 
+    /// Fails if the two archives hold different branches in the directory of `epoch`.
+    async fn compare_master_blocks(&self, backup: &Self, epoch: u32) -> Result<()> {
+        let create_conflict = |height: u64| {
+            ArchiveError::Conflict(format!(
+                "in epoch {epoch}, the backup is on another branch at master height {height}, so \
+                 nothing was restored; use a backup from before the fork"
+            ))
+        };
+        let own_directories = self.list_master_directories(epoch).await?;
+        let backup_directories = backup.list_master_directories(epoch).await?;
+        let own = read_nearest_state(&own_directories, u64::MAX).await?;
+        let reader = StreamReader::new(Stream::new(self, epoch, MASTER_STREAM));
+        for (stream, directory_height) in backup_directories.iter().rev() {
+            for name in stream.list_names(*directory_height).await? {
+                let object = stream.read_object::<MasterObject>(&name).await;
+                let Some(object) = ignore_invalid(object)? else {
+                    continue;
+                };
+                // The hash of the last block covers the earlier ones. If the archive ends within
+                // the object, its own last block is compared.
+                let max_height = own.as_ref().map_or(u64::MAX, |own| own.height);
+                let heights = object.list_heights();
+                let height = heights
+                    .iter()
+                    .rfind(|&&height| height <= max_height)
+                    .or(heights.last());
+                let Some(block) = height.and_then(|&height| object.get_block(height)) else {
+                    continue;
+                };
+                let (height, hash) = (block.summary.height, block.summary.hash());
+                for own_height in [height, height.saturating_add(1)] {
+                    let select = |own: &Arc<MasterObject>| Some(own.get_block(own_height)?.summary);
+                    let summary = ignore_invalid(reader.find_entry(own_height, select).await)?;
+                    if summary.is_some_and(|own| own.hash() != hash && own.parent_hash != hash) {
+                        return Err(create_conflict(height));
+                    }
+                }
+            }
+        }
+        // Across a gap, only the outages show a fork.
+        let other = read_nearest_state(&backup_directories, u64::MAX).await?;
+        let divergence = own.zip(other).and_then(|(own, other)| {
+            (own.outages).find_divergence(&other.outages, own.height.min(other.height))
+        });
+        divergence.map_or(Ok(()), |height| Err(create_conflict(height)))
+    }
+
     /// Returns whether the object was written, or `None` if `name` is not part of the history.
     async fn restore_object(&self, backup: &Self, name: &str) -> Result<Option<bool>> {
         let components = Vec::from_iter(name.split('/'));
-        let epoch = components[0].strip_prefix("epoch-").map(str::parse);
-        let Some(Ok(epoch)) = epoch else {
+        if let ["progress", archiver_name] = components[..] {
+            let own = ignore_invalid(self.read_marker(archiver_name).await)?;
+            if own.is_none_or(|own| own.master_height == 0)
+                && let Some(marker) = backup.read_marker(archiver_name).await?
+            {
+                self.write_progress(archiver_name, &marker).await?;
+            }
+        }
+        let Some(epoch) = parse_epoch(name) else {
             return Ok(None);
         };
         let Some(bytes) = backup.get_object(name).await? else {

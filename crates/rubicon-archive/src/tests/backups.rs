@@ -131,5 +131,46 @@ async fn legacy_backup_is_restored_into_a_legacy_refill_with_the_same_names() {
         );
         assert_entries_stored(&refilled, 9).await;
     }
-    assert_eq!(refilled.read_progress().await, Ok(vec![0]));
+    assert_eq!(refilled.read_progress().await, Ok(vec![2]));
+    (refilled
+        .archive()
+        .write_progress("a", &create_progress(9))
+        .await)
+        .unwrap();
+    refilled
+        .archive()
+        .restore_backup(backup.archive())
+        .await
+        .unwrap();
+    assert_eq!(refilled.read_progress().await, Ok(vec![9]));
+}
+
+#[tokio::test]
+async fn backup_of_another_branch_is_refused() {
+    // The branches overlap, adjoin, or have a gap between them and an outage.
+    for (interval_ms, archived_range) in
+        [(1_200, 0..2), (1_200, 0..9), (1_200, 4..9), (3_600, 7..9)]
+    {
+        let [backup, refilled] = [(); 2].map(|()| create_reader());
+        let (verifier, genesis_state) = (backup.verifier(), MasterState::genesis(backup.genesis()));
+        let original = extend_chain(verifier, &genesis_state, 600, 6);
+        let fork = extend_chain(
+            verifier,
+            original[1].state.as_ref().unwrap(),
+            interval_ms,
+            9,
+        );
+        append_blocks(&refilled, 1, &fork[archived_range])
+            .await
+            .unwrap();
+        for (block_count, is_accepted) in [(2, true), (6, false)] {
+            append_blocks(&backup, 1, &original[..block_count])
+                .await
+                .unwrap();
+            let result = refilled.archive().restore_backup(backup.archive()).await;
+            assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+            let names = refilled.archive().list_objects("epoch-1/master/000000000");
+            assert_eq!(names.await.unwrap().len(), 2);
+        }
+    }
 }
