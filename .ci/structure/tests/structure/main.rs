@@ -37,7 +37,11 @@ const IMPURE_PATHS: &[&str] = &[
     "tokio",
 ];
 /// Enumerations without behaviour, which actions name.
-const PURE_PATHS: &[&str] = &["rubicon_network::Channel", "rubicon_runtime::Priority"];
+const PURE_PATHS: &[&str] = &[
+    "rubicon_network::MAX_CONTROL_MESSAGE_BYTES",
+    "rubicon_network::Channel",
+    "rubicon_runtime::Priority",
+];
 
 fn get_path(relative_path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR"))
