@@ -13,5 +13,8 @@ directory. Python gives a prepared action a random reference by default, and one
 
 **Cost.** One empty file and one directory sync per signing.
 
-**Still open.** Callers that share a key and an explicit reference, but no state directory or client, can still draw the same expiry. No signed field of
-protocol version 3 has room for more randomness. The fix is a signed nonce, as a new flag of the payment format.
+**Second fix.** Callers that share no state directory or client could still draw the same expiry. Protocol version 4 adds a signed `nonce`, which every
+client of the project draws at random. `check_every_signing_has_its_own_nonce` and `test_two_clients_prepare_different_payments` show it.
+A payment with a nonce has 8 more bytes, and is sent between peers without the compact encoding, which would otherwise have dropped the field.
+
+**Still open.** A chain in version 3 has no signed field with room for more randomness, until its operators raise the version.

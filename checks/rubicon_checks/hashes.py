@@ -16,7 +16,8 @@ from .payments import (
     get_sequence_owner,
 )
 
-LATEST_PROTOCOL_VERSION = 3
+LATEST_PROTOCOL_VERSION = 4
+RECONFIGURABLE_VERSION = 3
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {
     "executed": 0,
@@ -49,10 +50,10 @@ def is_version_1(block: Json) -> bool:
 
 
 def get_protocol_version(genesis: Json, block: Json) -> int:
-    """A migration leads from version 1 to 2, and an upgrade or a recovery to the latest."""
+    """A migration leads from version 1 to 2, and an upgrade or a recovery from 2 to 3."""
     first_version: int = genesis["format_version"]
     epoch_changes: int = block["header"]["epoch"] - (first_version > 1)
-    return min(first_version + epoch_changes, LATEST_PROTOCOL_VERSION)
+    return max(first_version, min(first_version + epoch_changes, RECONFIGURABLE_VERSION))
 
 
 def hash_leaf(block: Json, payment: Json, effect: Effect, lt: int) -> bytes:

@@ -253,6 +253,7 @@ class Ledger:
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
             is_supported = version >= 3 or not needs_version_3(payment)
+            is_supported &= version >= 4 or "nonce" not in payment
             self.report.require(is_supported, "protocol_version", context, payment)
             self.report.statistics[f"{action}_in_version_{version}"] += 1
             effect, emissions = apply_payment(self.config, block, account, payment)

@@ -72,12 +72,13 @@ def encode_keys(addresses: list[str]) -> bytes:
 def encode_content(payment: Json) -> bytes:
     reference: bytes = payment.get("reference", "").encode()
     flags = payment["allow_gaps"] | ("signers" in payment) << 1 | ("max_fee" in payment) << 2
-    flags |= payment.get("uses_key_sequence", False) << 3
+    flags |= payment.get("uses_key_sequence", False) << 3 | ("nonce" in payment) << 4
     content = bytes([1, flags]) + decode_address(payment["from"])
     content += struct.pack("<QQB", payment["sequence"], payment["expires_at_ms"], len(reference))
     content += reference
-    if "max_fee" in payment:
-        content += struct.pack("<Q", int(payment["max_fee"]))
+    for name in ("max_fee", "nonce"):
+        if name in payment:
+            content += struct.pack("<Q", int(payment[name]))
     if payment.get("close"):
         content += b"\x01"
     elif rule := payment.get("forwarding"):

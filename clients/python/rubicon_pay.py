@@ -299,6 +299,8 @@ class Payment:
     """The highest total fee at which the payment may execute. It needs protocol version 3."""
     uses_key_sequence: bool = False
     """With SetKeys, from version 3: whether `sequence` is the account's `next_key_sequence`."""
+    nonce: int | None = None
+    """From version 4: a random number that keeps equal payments of different callers distinct."""
 
     @classmethod
     def from_body(cls, body: JsonObject) -> Self:
@@ -314,6 +316,7 @@ class Payment:
             body.get("allow_gaps", False),
             int(body["max_fee"]) if "max_fee" in body else None,
             body.get("uses_key_sequence", False),
+            int(body["nonce"]) if "nonce" in body else None,
         )
         signers = [entry["key"] for entry in body.get("signers", [])]
         computed_id = payment._create_body(body["chain_id"], body["from"], signers)["id"]
@@ -325,6 +328,7 @@ class Payment:
         """Return the content that the payment id covers."""
         reference = self.reference.encode()
         flags = [self.allow_gaps, bool(signers), self.max_fee is not None, self.uses_key_sequence]
+        flags.append(self.nonce is not None)
         content = struct.pack(
             "<BB32sQQB",
             1,
@@ -334,8 +338,10 @@ class Payment:
             self.expires_at_ms,
             len(reference),
         )
-        max_fee = b"" if self.max_fee is None else struct.pack("<Q", self.max_fee)
-        content += reference + max_fee + _encode_action(self.transfers)[0]
+        optional_fields = [
+            struct.pack("<Q", n) for n in (self.max_fee, self.nonce) if n is not None
+        ]
+        content += reference + b"".join(optional_fields) + _encode_action(self.transfers)[0]
         return content + _encode_keys(signers) if signers else content
 
     def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
@@ -369,6 +375,8 @@ class Payment:
         }
         if self.max_fee is not None:
             body["max_fee"] = str(self.max_fee)
+        if self.nonce is not None:
+            body["nonce"] = str(self.nonce)
         if self.uses_key_sequence:
             body["uses_key_sequence"] = True
         return body | _encode_action(self.transfers)[1]
@@ -437,10 +445,18 @@ class _SequenceAllocator:
         if has_version_3 and max_fee is None:
             fee_count = len(action) if isinstance(action, Sequence) else 1
             max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
-        # Without the random part, equal payments of two processes could share one id.
+        nonce = secrets.randbits(64) if state.get("protocol_version", 2) >= 4 else None
+        # Before version 4, only this random part separates equal payments of two processes.
         expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
         payment = Payment(
-            action, sequence, expires_at_ms, reference, allow_gaps, max_fee, uses_key_sequence
+            action,
+            sequence,
+            expires_at_ms,
+            reference,
+            allow_gaps,
+            max_fee,
+            uses_key_sequence,
+            nonce,
         )
         return payment, order
 
@@ -740,7 +756,7 @@ class Client:
         allocator = _SequenceAllocator(lambda _: state)
         payment, _ = allocator.allocate_payment(action, reference, None, deadline)
         expires_at_ms = state["time_ms"] + 1000 * lifetime_s
-        # Equal actions with one reference differ only in their expiry.
+        # Before version 4, equal actions with one reference differ only in their expiry.
         with self._allocators_lock:
             while (account, expires_at_ms) in self._prepared_expiries:
                 expires_at_ms -= 1

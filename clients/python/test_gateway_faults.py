@@ -190,6 +190,16 @@ def test_equal_prepared_actions_have_different_ids(gateway: MockGateway, referen
     assert bodies[0]["id"] != bodies[1]["id"]
 
 
+def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
+    gateway.answer_read = lambda: (200, STATE | {"protocol_version": 4})
+    first, second = (
+        gateway.create_client().prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)], "rent")
+        for _ in range(2)
+    )
+    assert first["id"] != second["id"]
+    assert rubicon_pay.Payment.from_body(first).nonce == int(first["nonce"])
+
+
 def test_address_that_is_no_public_key_is_refused(gateway: MockGateway) -> None:
     client, address = gateway.create_client(), rubicon_pay.encode_address(bytes([2]) + bytes(31))
     with pytest.raises(ValueError, match="no public key"):

@@ -12,8 +12,8 @@ class KnownIssueError(AssertionError):
 
 
 @pytest.mark.xfail(strict=True, raises=KnownIssueError)
-def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
-    """clients-4: no signed field is random if the caller sets the reference."""
+def test_two_clients_prepare_different_payments_in_version_3(gateway: MockGateway) -> None:
+    """clients-4: without a nonce, no signed field is random if the caller sets the reference."""
     first, second = (
         gateway.create_client().prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)], "rent")
         for _ in range(2)

@@ -19,6 +19,7 @@ pub(crate) fn create_payment(sender: u64, sequence: u64) -> SignedPayment {
         sequence,
         allow_gaps: true,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: None,
         expires_at_ms: u64::MAX,
         reference: Vec::new(),

@@ -80,6 +80,7 @@ struct SenderState {
 impl SenderState {
     fn create_content(&self, sender: Address, action: Action) -> PaymentContent {
         let mut content = PaymentContent::new(&self.config, sender, action);
+        content.nonce = self.config.has_v4_rules().then(rand::random);
         content.sequence = match content.uses_key_sequence {
             true => self.account.next_key_sequence(),
             false => self.account.next_sequence,
@@ -89,8 +90,8 @@ impl SenderState {
 }
 
 impl Client {
-    /// The content for `action` with the defaults of [`PaymentContent::new`] and the proved next
-    /// sequence number. The caller must still set `expires_at_ms`. Fails if `sender` does not exist.
+    /// The content for `action` with the defaults of [`PaymentContent::new`], a random nonce and the
+    /// proved next sequence number. The caller must still set `expires_at_ms`. Fails if `sender` does not exist.
     pub async fn create_content(
         &self,
         sender: Address,

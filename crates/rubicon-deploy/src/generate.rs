@@ -96,7 +96,11 @@ pub fn create_deployment(
     };
     let config = &deployment.genesis.config;
     (config.validate())
-        .and_then(|()| config.limits.check_payment_fits(config.execution_rounds))
+        .and_then(|()| {
+            config
+                .limits
+                .check_payment_fits(config.protocol_version, config.execution_rounds)
+        })
         .map_err(|error| GenesisError(error.0))?;
     check_topology(&deployment.topology, &deployment.genesis)?;
     Committees::verify_possession(&deployment.genesis.config)?;

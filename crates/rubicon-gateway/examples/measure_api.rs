@@ -98,6 +98,7 @@ fn sign_payments(
             sequence: now_ms * 1000 + (index / addresses.len()) as u64,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: now_ms + 600_000,
             reference: Vec::new(),

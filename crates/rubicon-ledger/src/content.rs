@@ -7,8 +7,8 @@ use crate::{
     SignedPayment,
     keys::{read_keys, write_keys},
     payment::{
-        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_MAX_FEE, HAS_SIGNERS, KEYS_TAG,
-        MINT_TAG, RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG,
+        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_MAX_FEE, HAS_NONCE, HAS_SIGNERS,
+        KEYS_TAG, MINT_TAG, RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG,
         USES_KEY_SEQUENCE, VERSION,
     },
 };
@@ -79,6 +79,9 @@ pub struct PaymentContent {
     pub uses_key_sequence: bool,
     /// The highest total fee at which the payment may execute. It requires protocol version 3.
     pub max_fee: Option<u64>,
+    /// A random number that only changes the id, so that equal payments of different callers stay
+    /// distinct. It requires protocol version 4.
+    pub nonce: Option<u64>,
     /// The last chain time at which the payment may execute.
     pub expires_at_ms: u64,
     /// Free-form bytes for reconciliation, at most [`MAX_REFERENCE_BYTES`].
@@ -89,7 +92,7 @@ pub struct PaymentContent {
 
 impl PaymentContent {
     /// The content for `action` with the defaults under `config`, which must be the one in force.
-    /// The caller must still set `sequence` and `expires_at_ms`.
+    /// The caller must still set `sequence` and `expires_at_ms`, and should set `nonce`.
     pub fn new(config: &EpochConfig, sender: Address, action: Action) -> Self {
         Self {
             sender,
@@ -97,6 +100,7 @@ impl PaymentContent {
             allow_gaps: false,
             uses_key_sequence: config.has_v3_rules() && matches!(action, Action::SetKeys(_)),
             max_fee: action.compute_default_max_fee(config),
+            nonce: None,
             expires_at_ms: 0,
             reference: Vec::new(),
             action,
@@ -157,13 +161,14 @@ impl PaymentContent {
         let mut bytes = Vec::with_capacity(
             REFERENCE_OFFSET
                 + self.reference.len()
-                + size_of::<u64>()
+                + 2 * size_of::<u64>()
                 + 2
                 + RECIPIENT_BYTES
                 + SIGNATURE_BYTES,
         );
         let flags = (u8::from(self.allow_gaps) * ALLOW_GAPS)
             | (u8::from(self.max_fee.is_some()) * HAS_MAX_FEE)
+            | (u8::from(self.nonce.is_some()) * HAS_NONCE)
             | (u8::from(self.uses_key_sequence) * USES_KEY_SEQUENCE);
         bytes.extend([VERSION, flags]);
         bytes.extend(self.sender.0);
@@ -175,8 +180,8 @@ impl PaymentContent {
             MAX_REFERENCE_BYTES,
         )?);
         bytes.extend(&self.reference);
-        if let Some(max_fee) = self.max_fee {
-            bytes.extend(max_fee.to_le_bytes());
+        for value in [self.max_fee, self.nonce].into_iter().flatten() {
+            bytes.extend(value.to_le_bytes());
         }
         match &self.action {
             Action::Transfers(recipients) => {
@@ -216,6 +221,12 @@ impl PaymentContent {
     }
 }
 
+/// The length of `max_fee` and `nonce` in a payment with `flags`.
+#[inline]
+pub(crate) fn count_optional_bytes(flags: u8) -> usize {
+    (flags & (HAS_MAX_FEE | HAS_NONCE)).count_ones() as usize * size_of::<u64>()
+}
+
 /// Reads a payment's content, and returns its signers.
 pub(crate) fn validate_content<'a>(
     reader: &mut ByteReader<'a>,
@@ -225,7 +236,7 @@ pub(crate) fn validate_content<'a>(
         "payment flags",
         reader.read_u8()?,
         0,
-        ALLOW_GAPS | HAS_SIGNERS | HAS_MAX_FEE | USES_KEY_SEQUENCE,
+        ALLOW_GAPS | HAS_SIGNERS | HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
     )?;
     let sender = reader.read_array::<32>()?;
     check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
@@ -237,9 +248,7 @@ pub(crate) fn validate_content<'a>(
         MAX_REFERENCE_BYTES,
     )?;
     reader.read_bytes(reference_length)?;
-    if flags & HAS_MAX_FEE != 0 {
-        reader.read_u64()?;
-    }
+    reader.read_bytes(count_optional_bytes(flags))?;
     let tag = check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)?;
     if flags & USES_KEY_SEQUENCE != 0 && (tag != KEYS_TAG || flags & ALLOW_GAPS != 0) {
         return Err(DecodeError(

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! content  = version:u8(1) flags:u8 sender:32 sequence:u64 expires_at_ms:u64
-//!            reference_length:u8 reference [max_fee:u64, if flags & 4] action
-//!            [signers:keys, if flags & 2]
+//!            reference_length:u8 reference [max_fee:u64, if flags & 4]
+//!            [nonce:u64, if flags & 16] action [signers:keys, if flags & 2]
 //! action   = 0 count:u8 (recipient:32 amount:u64){count}     transfers
 //!          | 1                                               close
 //!          | 2 target:32 share_basis_points:u16              set forwarding
@@ -27,7 +27,8 @@ use rubicon_types::{
 };
 
 use crate::{
-    Action, KeySet, MAX_KEYS, PaymentContent, Recipient, content::validate_content,
+    Action, KeySet, MAX_KEYS, PaymentContent, Recipient,
+    content::{count_optional_bytes, validate_content},
     keys::derive_key_sequence_owner,
 };
 
@@ -40,7 +41,7 @@ pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The size of the largest valid payment.
 pub const MAX_PAYMENT_BYTES: usize = REFERENCE_OFFSET
     + MAX_REFERENCE_BYTES
-    + size_of::<u64>()
+    + 2 * size_of::<u64>()
     + 2
     + MAX_TRANSFERS * RECIPIENT_BYTES
     + 1
@@ -51,6 +52,7 @@ pub(crate) const ALLOW_GAPS: u8 = 1;
 pub(crate) const HAS_SIGNERS: u8 = 2;
 pub(crate) const HAS_MAX_FEE: u8 = 4;
 pub(crate) const USES_KEY_SEQUENCE: u8 = 8;
+pub(crate) const HAS_NONCE: u8 = 16;
 const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
 const EXPIRY_OFFSET: usize = 42;
@@ -193,10 +195,21 @@ impl SignedPayment {
             .then(|| u64::from_le_bytes(self.read_array(self.reference_end_offset())))
     }
 
+    /// See [`PaymentContent::nonce`].
+    pub fn nonce(&self) -> Option<u64> {
+        (self.bytes[1] & HAS_NONCE != 0)
+            .then(|| u64::from_le_bytes(self.read_array(self.action_offset() - size_of::<u64>())))
+    }
+
     /// Whether a block of `protocol_version` may contain the payment.
     #[inline]
     pub fn is_supported_in(&self, protocol_version: u32) -> bool {
-        protocol_version >= 3 || self.bytes[1] & (HAS_MAX_FEE | USES_KEY_SEQUENCE) == 0
+        let unsupported_flags = match protocol_version {
+            ..3 => HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
+            3 => HAS_NONCE,
+            _ => 0,
+        };
+        self.bytes[1] & unsupported_flags == 0
     }
 
     /// See [`PaymentContent::expires_at_ms`].
@@ -324,6 +337,7 @@ impl SignedPayment {
             allow_gaps: self.allow_gaps(),
             uses_key_sequence: self.uses_key_sequence(),
             max_fee: self.max_fee(),
+            nonce: self.nonce(),
             expires_at_ms: self.expires_at_ms(),
             reference: self.reference().to_vec(),
             action: self.action(),
@@ -341,8 +355,7 @@ impl SignedPayment {
 
     #[inline]
     fn action_offset(&self) -> usize {
-        self.reference_end_offset()
-            + usize::from(self.bytes[1] & HAS_MAX_FEE != 0) * size_of::<u64>()
+        self.reference_end_offset() + count_optional_bytes(self.bytes[1])
     }
 
     #[inline]

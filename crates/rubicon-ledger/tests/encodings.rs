@@ -13,6 +13,7 @@ fn create_content(recipient_count: usize) -> PaymentContent {
         sequence: 5,
         allow_gaps: true,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: None,
         expires_at_ms: 1_800_000_000_000,
         reference: b"invoice".to_vec(),
@@ -161,6 +162,7 @@ fn payments_decode_together_as_they_do_alone() {
 fn payment_limits_are_exact() {
     let largest = PaymentContent {
         max_fee: Some(1),
+        nonce: Some(2),
         reference: vec![0; MAX_REFERENCE_BYTES],
         ..create_content(MAX_TRANSFERS)
     };

@@ -13,6 +13,7 @@ fn create_payment(sequence: u64, allow_gaps: bool, action: Action) -> SignedPaym
         sequence,
         allow_gaps,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: None,
         expires_at_ms: EXPIRY_MS,
         reference: Vec::new(),

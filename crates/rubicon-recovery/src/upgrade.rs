@@ -1,4 +1,4 @@
-//! Moving a stopped chain to the latest protocol version. `docs/upgrade.md` is the runbook.
+//! Moving a stopped chain to protocol version 3. `docs/upgrade.md` is the runbook.
 //!
 //! The new epoch follows a notarized block, and a validator approves only if its log has no
 //! notarization of a higher view. A quorum logs a notarization before it finalizes the block, so
@@ -17,7 +17,7 @@ use rubicon_master::{
 };
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
-use rubicon_types::{EpochStart, PROTOCOL_VERSION, SecretKey, StartReason, decode, encode};
+use rubicon_types::{EpochStart, RECONFIGURABLE_VERSION, SecretKey, StartReason, decode, encode};
 
 use crate::{
     Plan, Sources,
@@ -35,14 +35,14 @@ const FINAL_BLOCK_COUNT: u64 = 16;
 type LastBlocks = (QuorumCertificate, Vec<MasterBlock>);
 
 /// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes an interrupted
-/// upgrade. Returns `false` if the chain is in the latest version, is still to migrate from
+/// upgrade. Returns `false` if the chain is past version 2, is still to migrate from
 /// version 1, or has no block in its epoch.
 pub async fn upgrade_local_chain(
     application: &impl Application,
     runtime: &Runtime,
     deployment: &Deployment,
 ) -> Result<bool> {
-    let directory = (deployment.directory).join(format!("upgrade-{PROTOCOL_VERSION}"));
+    let directory = (deployment.directory).join(format!("upgrade-{RECONFIGURABLE_VERSION}"));
     let open_plan = || Plan::open(deployment, &directory, StartReason::Migration);
     let plan = match directory
         .join(PLAN_FILE)
@@ -68,19 +68,19 @@ pub async fn upgrade_local_chain(
 }
 
 impl Plan {
-    /// Writes the plan of an upgrade to `directory`. Returns `None` if the chain is in the latest
-    /// version, is still to migrate from version 1, or has no block in its epoch.
+    /// Writes the plan of an upgrade to `directory`. Returns `None` if the chain is past
+    /// version 2, is still to migrate from version 1, or has no block in its epoch.
     pub async fn create_upgrade(
         application: &impl Application,
         deployment: &Deployment,
         directory: &Path,
     ) -> Result<Option<Self>> {
-        if deployment.genesis.config.protocol_version == PROTOCOL_VERSION {
+        if deployment.genesis.config.protocol_version >= RECONFIGURABLE_VERSION {
             return Ok(None);
         }
         let sources = open_local_logs(application, deployment).await?;
         let previous = sources.finality.latest_epoch();
-        if !(2..PROTOCOL_VERSION).contains(&previous.config.protocol_version) {
+        if !(2..RECONFIGURABLE_VERSION).contains(&previous.config.protocol_version) {
             return Ok(None);
         }
         let Some(last_blocks) = find_last_blocks(&sources).await? else {

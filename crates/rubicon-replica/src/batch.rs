@@ -187,6 +187,7 @@ mod tests {
                 sequence,
                 allow_gaps: false,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: None,
                 expires_at_ms: 0,
                 reference: Vec::new(),

@@ -78,6 +78,7 @@ impl Cluster {
             sequence: *next_sequence - 1,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             // Both signing formats occur.
             max_fee: (self.chain.genesis.config.has_v3_rules() && next_sequence.is_multiple_of(2))
                 .then_some(OPENING_BALANCE),

@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, block_size};
 
 /// The latest protocol version, in which a new chain starts.
-pub const PROTOCOL_VERSION: u32 = 3;
+pub const PROTOCOL_VERSION: u32 = 4;
+
+/// The first version that a running chain can leave. An upgrade of a stopped chain leads to it.
+pub const RECONFIGURABLE_VERSION: u32 = 3;
 
 /// A version with the rules of [`PROTOCOL_VERSION`], with which a test chain rehearses an upgrade.
 pub const TEST_PROTOCOL_VERSION: u32 = 1_000_000;
@@ -121,11 +124,11 @@ impl EpochConfig {
         }
     }
 
-    /// The next epoch, with the same members and parameters, under [`PROTOCOL_VERSION`].
+    /// The next epoch, with the same members and parameters, under at least [`RECONFIGURABLE_VERSION`].
     pub fn create_successor(&self) -> Self {
         Self {
             epoch: self.epoch + 1,
-            protocol_version: self.protocol_version.max(PROTOCOL_VERSION),
+            protocol_version: self.protocol_version.max(RECONFIGURABLE_VERSION),
             ..self.clone()
         }
     }
@@ -133,6 +136,11 @@ impl EpochConfig {
     /// Whether the rules that protocol version 3 introduced apply.
     pub fn has_v3_rules(&self) -> bool {
         self.protocol_version >= 3
+    }
+
+    /// Whether the rules that protocol version 4 introduced apply.
+    pub fn has_v4_rules(&self) -> bool {
+        self.protocol_version >= 4
     }
 
     /// The number of shards.

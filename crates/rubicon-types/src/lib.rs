@@ -50,8 +50,8 @@ pub use epoch::{
 };
 pub use epoch_change::compute_max_turnover;
 pub use epoch_config::{
-    ConfigError, EpochConfig, PROTOCOL_VERSION, ShardAssignment, TEST_PROTOCOL_VERSION,
-    ValidatorKeys, VoteScheme,
+    ConfigError, EpochConfig, PROTOCOL_VERSION, RECONFIGURABLE_VERSION, ShardAssignment,
+    TEST_PROTOCOL_VERSION, ValidatorKeys, VoteScheme,
 };
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;

@@ -11,6 +11,8 @@ pub const DEBIT_WORK: u64 = 20;
 pub const CREDIT_WORK: u64 = 4;
 /// The size of a payment with one transfer, one signature, `max_fee` and the longest reference.
 const PLAIN_PAYMENT_BYTES: u64 = 229;
+/// What the `nonce` of protocol version 4 adds to it.
+const NONCE_BYTES: u64 = 8;
 
 /// The reader counts an empty segment as one message, and must pass several per block to catch up.
 const MIN_SCANNED_MESSAGES: u64 = 16;
@@ -60,13 +62,17 @@ pub struct Limits {
 
 impl Limits {
     /// Fails unless a block can hold a payment with one transfer.
-    pub fn check_payment_fits(&self, execution_rounds: u32) -> Result<(), ConfigError> {
+    pub fn check_payment_fits(
+        &self,
+        protocol_version: u32,
+        execution_rounds: u32,
+    ) -> Result<(), ConfigError> {
         let work = DEBIT_WORK + u64::from(execution_rounds);
         for (name, value, minimum) in [
             (
                 "max_external_bytes",
                 self.max_external_bytes,
-                PLAIN_PAYMENT_BYTES,
+                PLAIN_PAYMENT_BYTES + u64::from(protocol_version >= 4) * NONCE_BYTES,
             ),
             (
                 "max_block_work",

@@ -255,7 +255,8 @@ impl ConfigChange {
             )));
         }
         if next.has_v3_rules() {
-            next.limits.check_payment_fits(next.execution_rounds)?;
+            next.limits
+                .check_payment_fits(next.protocol_version, next.execution_rounds)?;
             supported.free_account_count = next.free_account_count;
             supported.min_opening_amount = next.min_opening_amount;
         }

@@ -1,6 +1,6 @@
-//! Keeps the payments of different commands distinct.
+//! Keeps the payments of different commands distinct on a chain that has no `nonce` yet.
 //!
-//! Two commands can choose the same sequence number, action and reference. With the same expiry too,
+//! Before protocol version 4, two commands can choose the same sequence number, action and reference. With the same expiry too,
 //! they would sign one payment, and both report it as their own. So each signing first claims its
 //! expiry, which then belongs to no other command of that sender and state directory.
 

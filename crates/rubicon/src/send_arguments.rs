@@ -359,6 +359,7 @@ mod tests {
             sequence: 0,
             allow_gaps: false,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: 0,
             reference: Vec::new(),

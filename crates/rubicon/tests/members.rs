@@ -198,7 +198,7 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
             "--add new/hosts/new.json",
             "the new collator 2 has no shard",
         ),
-        ("--protocol-version 4", "this program supports"),
+        ("--protocol-version 5", "this program supports"),
         ("--redraw-committees", "nothing to redraw"),
     ] {
         devnet.run_failing_client(
@@ -359,7 +359,7 @@ fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
         &format!("reconfigure --protocol-version 1000000 --sync-timeout-s 60 --api {url}"),
     );
     assert!(
-        output.contains("protocol_version: 3 -> 1000000"),
+        output.contains("protocol_version: 4 -> 1000000"),
         "{output}"
     );
     let mut failure = None;

@@ -54,6 +54,7 @@ impl Payer {
                 sequence: self.sequence,
                 allow_gaps: true,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: None,
                 expires_at_ms: get_unix_time_ms() + 600_000,
                 reference: Vec::new(),

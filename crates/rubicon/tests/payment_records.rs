@@ -3,6 +3,7 @@
 mod common;
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     path::Path,
     process::{Command, Stdio},
@@ -26,6 +27,7 @@ fn records_survive_faults_and_identify_their_payments() {
             check_random_key_pays_once,
             check_unprinted_payment_is_reported,
             check_claimed_expiry_is_not_signed,
+            check_every_signing_has_its_own_nonce,
             check_concurrent_commands_share_a_key,
             check_payments_of_another_batch_are_refused,
             check_dotted_names_have_separate_results,
@@ -125,6 +127,27 @@ fn check_claimed_expiry_is_not_signed(devnet: &Devnet, directory: &Path) {
         let expires_at_ms = payment["expires_at_ms"].as_u64().unwrap();
         assert!(!is_claimed(&expires_at_ms), "{flags} reused an expiry");
         assert!(claims.join(expires_at_ms.to_string()).exists());
+    }
+}
+
+/// Commands on different machines share no claims of expiries.
+fn check_every_signing_has_its_own_nonce(devnet: &Devnet, directory: &Path) {
+    let (account, recipient) = (read_address(directory, 9), create_address(9));
+    let mut nonces = BTreeSet::new();
+    for machine in 0..2 {
+        let rows = format!("to,amount (smallest units),reference\n{recipient},1,rent\n");
+        fs::write(directory.join(format!("nonce-{machine}.csv")), rows).unwrap();
+        let single = format!("--to {recipient} --amount 1 --reference rent");
+        for flags in [
+            format!("{single} --from chain/accounts/9.key --json"),
+            format!("{single} --prepare"),
+            format!("--batch nonce-{machine}.csv --prepare"),
+        ] {
+            let pay = format!("pay --account {account} --state-dir machine-{machine} {flags}");
+            let output = parse_json(&devnet.run_client(&pay));
+            let nonce = output.get("payment").unwrap_or(&output)["nonce"].as_str();
+            assert!(nonces.insert(nonce.expect("a nonce").to_owned()), "{flags}");
+        }
     }
 }
 

@@ -40,7 +40,7 @@ fn fee_and_limits_change_on_a_running_chain() {
         ),
         (
             "--limit max_external_bytes=24",
-            "is 24; one payment needs 229",
+            "is 24; one payment needs 237",
         ),
         ("--limit max_external_work=5", "is 5; one payment needs 20"),
         ("--limit max_block_work=10", "is 10; one payment needs 20"),
@@ -108,7 +108,7 @@ fn fee_and_limits_change_on_a_running_chain() {
     // A raised limit admits payments as soon as the command has returned.
     let keys = String::from_iter((1..=8).map(|index| format!(" --key {}", create_address(index))));
     let large_payment = format!("set-keys --from chain/accounts/1.key --threshold 1{keys}");
-    devnet.run_client("reconfigure --deployment chain --limit max_external_bytes=229");
+    devnet.run_client("reconfigure --deployment chain --limit max_external_bytes=237");
     devnet.run_failing_client(&large_payment, "not well formed");
     devnet.run_client("reconfigure --deployment chain --limit max_external_bytes=1000000");
     devnet.run_client(&large_payment);

@@ -177,6 +177,7 @@ impl<'a> Chain<'a> {
             sequence: self.next_sequences[index],
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: chain_time_ms + self.rng.random_range(0..4) * TICK_MS,
             reference: Vec::new(),

@@ -91,6 +91,7 @@ impl Load {
                     allow_gaps: true,
                     max_fee: None,
                     uses_key_sequence: false,
+                    nonce: None,
                     expires_at_ms: get_unix_time_ms() + 30_000,
                     reference: Vec::new(),
                     action: Action::Transfers(vec![Recipient {

@@ -141,6 +141,7 @@ impl Traffic {
             sequence: self.sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: get_unix_time_ms() + 30_000,
             reference: Vec::new(),

@@ -112,6 +112,7 @@ impl Chain {
             sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: get_unix_time_ms() + 30_000,
             reference: Vec::new(),

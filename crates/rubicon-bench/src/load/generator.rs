@@ -142,6 +142,7 @@ impl ShardGenerator {
                 sequence: now_unix_ms * 1000,
                 allow_gaps: true,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: action.compute_default_max_fee(&self.config),
                 expires_at_ms: now_unix_ms + FORWARDING_LIFETIME_MS,
                 reference: Vec::new(),
@@ -211,6 +212,7 @@ impl ShardGenerator {
             sequence: self.last_sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: action.compute_default_max_fee(&self.config),
             expires_at_ms: (scheduled_unix_us / 1000)
                 .saturating_add_signed((state.class.ttl_s * 1e3) as i64),

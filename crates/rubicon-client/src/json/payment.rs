@@ -147,6 +147,9 @@ pub struct PaymentJson {
     /// The highest total fee at which the payment may execute. Without it, any fee is charged.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_fee: Option<Amount>,
+    /// A random number that only changes the id, so that equal payments of different callers stay distinct.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<Amount>,
     /// The last chain time at which the payment may execute, in Unix milliseconds.
     #[serde(deserialize_with = "integer::deserialize")]
     pub expires_at_ms: u64,
@@ -199,6 +202,7 @@ impl PaymentJson {
             allow_gaps: payment.allow_gaps(),
             uses_key_sequence: payment.uses_key_sequence(),
             max_fee: payment.max_fee().map(Amount),
+            nonce: payment.nonce().map(Amount),
             expires_at_ms: payment.expires_at_ms(),
             expires_at_ms_decimal: integer::to_decimal(payment.expires_at_ms()),
             reference,
@@ -299,6 +303,7 @@ impl PaymentJson {
             allow_gaps: self.allow_gaps,
             uses_key_sequence: self.uses_key_sequence,
             max_fee: self.max_fee.map(|max_fee| max_fee.0),
+            nonce: self.nonce.map(|nonce| nonce.0),
             expires_at_ms: integer::select_exact(
                 "expires_at_ms",
                 self.expires_at_ms,

@@ -186,7 +186,7 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         }
         Reason::FeeTooHigh => "the chain's fee exceeds the payment's max_fee",
         Reason::UnsupportedFormat => {
-            "max_fee and uses_key_sequence need protocol version 3, which the chain has not activated"
+            "the chain has not activated a field of the payment: max_fee and uses_key_sequence need protocol version 3, and nonce needs version 4"
         }
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",

@@ -315,6 +315,7 @@ mod tests {
             sequence,
             allow_gaps: sender_seed != STRICT_SENDER_SEED,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: 1,
             reference: Vec::new(),

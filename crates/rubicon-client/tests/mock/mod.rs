@@ -124,6 +124,7 @@ pub fn sign_action(sequence: u64, action: Action, expires_at_ms: u64) -> SignedP
         sequence,
         allow_gaps: false,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: None,
         expires_at_ms,
         reference: Vec::new(),

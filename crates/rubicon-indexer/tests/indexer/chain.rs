@@ -144,6 +144,7 @@ impl MockChain {
             sequence: self.sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: self.time_ms + 3 * TICK_MS,
             reference: self.sequence.to_string().into(),

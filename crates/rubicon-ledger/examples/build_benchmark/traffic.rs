@@ -77,6 +77,7 @@ impl Traffic {
                 sequence: self.counter,
                 allow_gaps: true,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: None,
                 expires_at_ms: 1 << 40,
                 reference: Vec::new(),

@@ -83,6 +83,7 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
                 sequence: draw_u64(&mut random),
                 allow_gaps: random.random(),
                 uses_key_sequence: false,
+                nonce: random.random_ratio(1, 4).then(|| random.random()),
                 max_fee: [None, Some(0), Some(2), Some(draw_u64(&mut random))]
                     [random.random_range(0..4)],
                 expires_at_ms: draw_u64(&mut random),
@@ -98,17 +99,18 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
 
 #[test]
 fn slices_of_every_version_expand_to_the_same_bytes() {
-    for epoch in [0, 1, 2] {
+    for epoch in [0, 1, 2, 3] {
         let mut random = StdRng::seed_from_u64(1);
         let mut chain = Chain::new(3, 40, EXECUTOR, &Limits::default());
         chain.set_epoch(epoch);
         let mut bounce_count = 0;
         for _ in 0..12 {
             (0..100).for_each(|_| chain.submit_random(&mut random, 40));
-            for max_fee in [2, 2, 0, u64::MAX].into_iter().filter(|_| epoch == 2) {
+            for max_fee in [2, 2, 0, u64::MAX].into_iter().filter(|_| epoch >= 2) {
                 let content = chain.create_content(30, create_transfers([(31, 1)]));
                 chain.submit_content(&PaymentContent {
                     max_fee: Some(max_fee),
+                    nonce: (epoch == 3).then(|| random.random()),
                     ..content
                 });
             }

@@ -51,6 +51,33 @@ fn version_2_block_cannot_contain_the_fields_of_version_3() {
 }
 
 #[test]
+fn nonce_changes_only_the_id_and_needs_version_4() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(2);
+    let content = chain.create_content(0, create_transfers([(1, 5)]));
+    let [first, second] = [1, u64::MAX].map(|nonce| PaymentContent {
+        max_fee: Some(9),
+        nonce: Some(nonce),
+        ..content.clone()
+    });
+    assert_eq!(seal(&second).to_content(), second);
+    assert_ne!(seal(&first).id(), seal(&second).id());
+
+    chain.submit_content(&first);
+    let (inputs, shard) = (chain.take_inputs(0), &mut chain.shards[0]);
+    let result = (shard.engine).build_block(&mut shard.state, &inputs, &shard.queue, None);
+    assert_eq!(
+        result.err(),
+        Some(BuildError::UnsupportedExternal(*seal(&first).id()))
+    );
+
+    chain.set_epoch(3);
+    chain.submit_content(&first);
+    chain.drain();
+    assert_eq!(chain.get_account(1).unwrap().balance, OPENING_BALANCE + 5);
+}
+
+#[test]
 fn forwarding_account_keeps_the_current_fee_from_version_3() {
     let create_rule = |share_basis_points| Action::SetForwarding {
         target: get_address(1),

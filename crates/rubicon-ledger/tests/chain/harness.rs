@@ -172,6 +172,7 @@ impl Chain {
             sequence: self.sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: None,
             max_fee: None,
             expires_at_ms: self.time_ms + 10_000,
             reference: Vec::new(),

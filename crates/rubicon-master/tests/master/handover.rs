@@ -186,7 +186,7 @@ fn unsafe_changes_are_refused_with_the_reason() {
             "a collator twice",
         ),
         (|config| config.shards.truncate(1), "shards has 1 entries"),
-        (|config| config.protocol_version = 2, "expected at least 3"),
+        (|config| config.protocol_version = 2, "expected at least 4"),
         (|config| config.epoch = 5, "next.epoch is 5"),
     ];
     let chain = start_chain();

@@ -6,12 +6,12 @@ use anstream::println;
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::Deployment;
 use rubicon_runtime::Runtime;
-use rubicon_types::{PROTOCOL_VERSION, StartReason};
+use rubicon_types::{RECONFIGURABLE_VERSION, StartReason};
 
 use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
 use crate::{Plan, Recoverable, upgrade_local_chain};
 
-const NO_UPGRADE: &str = "nothing to upgrade: the chain is in the latest protocol version, or has not yet made a block in its epoch";
+const NO_UPGRADE: &str = "nothing to upgrade: the chain is not in protocol version 2, or has not yet made a block in its epoch. From version 3 on, use `rubicon reconfigure --protocol-version`";
 
 // A doc comment would replace the help text of the subcommand that holds this.
 #[allow(missing_docs)]
@@ -23,7 +23,7 @@ pub struct UpgradeCommand {
 
 #[derive(clap::Subcommand)]
 pub enum Step {
-    /// Write a plan: the start of an epoch with the latest protocol version.
+    /// Write a plan: the start of an epoch with protocol version 3.
     Propose {
         /// The plan directory to write.
         #[arg(long)]
@@ -58,7 +58,7 @@ async fn run_step(
 ) -> Result<()> {
     let print_completion = || {
         println!(
-            "this machine is ready for protocol version {PROTOCOL_VERSION}; start its processes"
+            "this machine is ready for protocol version {RECONFIGURABLE_VERSION}; start its processes"
         )
     };
     match step {

@@ -237,6 +237,7 @@ impl TestPeer {
             allow_gaps: true,
             max_fee: None,
             uses_key_sequence: false,
+            nonce: None,
             expires_at_ms: self.runtime.now_ms() + 10_000,
             reference: Vec::new(),
             action: Action::Transfers(vec![Recipient {

@@ -50,6 +50,7 @@ pub fn create_content(
         sequence,
         allow_gaps: true,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: None,
         expires_at_ms: cluster.runtime.now_ms() + 60_000,
         reference: Vec::new(),

@@ -127,6 +127,7 @@ async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Ar
                 sequence,
                 allow_gaps: true,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: None,
                 expires_at_ms: cluster.runtime.now_ms() + 60_000,
                 reference: Vec::new(),

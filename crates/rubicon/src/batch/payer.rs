@@ -218,6 +218,7 @@ impl Payer<'_> {
         let terms = Terms {
             expires_at_ms: self.expiry_claims.claim_latest(max_expires_at_ms)?,
             max_fee: (config.protocol_version >= 3).then_some(self.max_fee),
+            nonce: config.has_v4_rules().then(rand::random),
             signers: self.payments.source.list_signers(),
         };
         let first_sequence = (self.journal.state().find_free_sequence())

@@ -53,6 +53,7 @@ impl RowPayments<'_> {
             sequence,
             allow_gaps: true,
             uses_key_sequence: false,
+            nonce: terms.nonce,
             max_fee: terms.max_fee,
             expires_at_ms: terms.expires_at_ms,
             reference: row.reference.clone().into_bytes(),

@@ -14,7 +14,7 @@ use rubicon_deploy::{
 };
 use rubicon_runtime::RuntimeConfig;
 use rubicon_types::{
-    Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key, format_amount,
+    Currency, Genesis, RECONFIGURABLE_VERSION, SecretKey, derive_account_key, format_amount,
 };
 
 use super::host::register_stop_signals;
@@ -110,7 +110,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     supervisor.stop_all()
 }
 
-/// Approves the latest protocol version with the devnet's validator keys.
+/// Approves protocol version 3 with the devnet's validator keys.
 fn upgrade_chain(deployment: &Deployment) -> Result<()> {
     let is_upgraded = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
         rubicon_recovery::upgrade_local_chain(
@@ -121,7 +121,7 @@ fn upgrade_chain(deployment: &Deployment) -> Result<()> {
         .await
     })??;
     if is_upgraded {
-        println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");
+        println!("upgraded the chain to protocol version {RECONFIGURABLE_VERSION}");
         // Opening the stores has consumed the earlier confirmation.
         rubicon_deploy::confirm_local_start(deployment)?;
     }
@@ -132,7 +132,7 @@ fn upgrade_chain(deployment: &Deployment) -> Result<()> {
 fn upgrade_migrated_chain(supervisor: &Supervisor, url: &str) -> Result<()> {
     let needs_upgrade = tokio::runtime::Runtime::new()?.block_on(async {
         let client = Client::connect(url).await?;
-        let is_outdated = client.fetch_config().await?.protocol_version < PROTOCOL_VERSION;
+        let is_outdated = client.fetch_config().await?.protocol_version < RECONFIGURABLE_VERSION;
         if is_outdated {
             // An upgrade follows a block of the current epoch.
             let next_blocks = client.wait_for_revision(client.get_summary().await?.master_height);

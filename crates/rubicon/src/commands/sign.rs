@@ -46,6 +46,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         sequence: arguments.sequence,
         allow_gaps: arguments.allow_gaps,
         uses_key_sequence: false,
+        nonce: None,
         max_fee: parse_max_fee(arguments.max_fee.as_deref(), &arguments.api)?,
         expires_at_ms: arguments.expires_at_ms,
         reference: arguments.reference.unwrap_or_default().into_bytes(),

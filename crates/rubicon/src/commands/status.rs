@@ -7,7 +7,7 @@ use rubicon_client::{
     proto::{PaymentLocator, PaymentResult},
 };
 use rubicon_master::MasterState;
-use rubicon_types::{Hash, PROTOCOL_VERSION};
+use rubicon_types::{Hash, PROTOCOL_VERSION, RECONFIGURABLE_VERSION};
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
@@ -59,8 +59,10 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             format_chain(status, &collator_names) + &pending_change
         });
         let version = client.get_base_config().protocol_version;
-        if version < PROTOCOL_VERSION {
-            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon upgrade`");
+        if version < RECONFIGURABLE_VERSION {
+            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {RECONFIGURABLE_VERSION} with `rubicon upgrade`");
+        } else if version < PROTOCOL_VERSION {
+            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon reconfigure --protocol-version {PROTOCOL_VERSION}`");
         }
         for shard in &status.shards {
             ensure!(

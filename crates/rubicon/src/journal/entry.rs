@@ -45,6 +45,8 @@ impl BatchIdentity {
 pub struct Terms {
     pub expires_at_ms: u64,
     pub max_fee: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub nonce: Option<u64>,
     /// Empty if the sender's address is the only key.
     pub signers: Vec<Address>,
 }

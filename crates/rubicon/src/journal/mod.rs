@@ -306,6 +306,7 @@ impl JournalState {
                 let terms = Terms {
                     expires_at_ms,
                     max_fee: None,
+                    nonce: None,
                     signers: self.original_signers.clone(),
                 };
                 self.add_signing(
@@ -320,6 +321,7 @@ impl JournalState {
                 let terms = Terms {
                     expires_at_ms: payment.expires_at_ms,
                     max_fee: payment.max_fee.map(|fee| fee.0),
+                    nonce: payment.nonce.map(|nonce| nonce.0),
                     signers: payment.signers.iter().map(|signer| signer.key).collect(),
                 };
                 // A new number follows the proof that rules out the last attempt, which has no entry.

@@ -73,6 +73,7 @@ fn rows_are_fixed_by_the_first_signing_and_a_torn_line_is_replaced() {
     };
     drop(open_journal(Hash::ZERO).unwrap());
     let terms = Terms {
+        nonce: None,
         expires_at_ms: 9000,
         max_fee: Some(2),
         signers: Vec::new(),
@@ -139,6 +140,7 @@ fn other_recovery_with_the_same_epoch_number_discards_the_results() {
     .unwrap();
     let mut journal = Journal::open(&path, Some(IDENTITY), &[]).unwrap();
     let terms = Terms {
+        nonce: None,
         expires_at_ms: 9000,
         max_fee: None,
         signers: Vec::new(),

@@ -112,6 +112,7 @@ impl Scenario<'_> {
                 sequence,
                 allow_gaps: false,
                 uses_key_sequence: false,
+                nonce: None,
                 max_fee: None,
                 expires_at_ms: if status == Expired {
                     now_ms - 60_000

@@ -63,7 +63,7 @@ pub fn validate_change(change: &ConfigChange) -> Result<()> {
     change
         .next
         .limits
-        .check_payment_fits(change.next.execution_rounds)?;
+        .check_payment_fits(change.next.protocol_version, change.next.execution_rounds)?;
     change.validate()?;
     if change.next.limits != change.previous.limits {
         change.next.limits.check_queue_progress()?;
