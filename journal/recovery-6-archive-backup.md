@@ -9,10 +9,10 @@
 **Fix.** A name is `FIRST-LAST-HASH`, so it determines the content. Readers, and the search for the tip, try every object that can hold a height.
 Empty entries and `late/` objects are no longer written. `rubicon restore-archive` copies a backup's objects under such names, which also merges two archives of 0.5.0.
 
+**Failure.** These names hid every new object from 0.5.0. [restore-2](restore-2-old-readers-of-new-objects.md) keeps them only for refills and overlaps.
+
 **Cost.**
 
-- Two archivers of the same shard that write at the same time may store a block twice.
-- Processes of 0.5.0 do not see the new objects, so indexers must be upgraded before archivers.
 - An old name does not say where its object ends. The first look-up of a missing height therefore reads the old objects of up to 4,096 heights below it.
 - A plain copy of a 0.5.0 backup over a 0.5.0 refill still overwrites objects. Only the command avoids that.
 

@@ -21,9 +21,7 @@ def damage_archive(chain_directory: Path, generator: random.Random) -> None:
     epochs = (chain_directory / "archive.target").glob("*/epoch-*")
     epoch = max(epochs, key=lambda path: int(path.name.removeprefix("epoch-")))
     directories = [*epoch.glob("master"), *epoch.glob("shard-*/blocks")]
-    objects = [
-        sorted(directory.glob("[0-9]*/" + "[0-9]" * 12 + "*[0-9a-f]")) for directory in directories
-    ]
+    objects = [sorted(directory.glob("[0-9]*/" + "[0-9]" * 12)) for directory in directories]
     damage_sample([paths[-1] for paths in objects if paths], generator)
 
 

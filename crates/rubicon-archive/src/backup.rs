@@ -13,7 +13,7 @@ use crate::{
     master_blocks::{MASTER_STREAM, MasterObject},
     object::decode_object,
     shard_blocks::ShardObject,
-    stream::{ObjectName, Stream, StreamObject, StreamReader},
+    stream::{ObjectName, Stream, StreamObject, StreamReader, UNIQUE_DIRECTORY},
 };
 
 /// The result of [`Archive::restore_backup`].
@@ -34,7 +34,7 @@ fn parse_epoch(name: &str) -> Option<u32> {
 impl Archive {
     /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
     /// is missing or empty here. It writes nothing if `backup` holds another branch.
-    /// Legacy objects get new names, because theirs may have other content here. Idempotent.
+    /// An object whose name or heights are taken here gets a unique name. Idempotent.
     pub async fn restore_backup(&self, backup: &Self) -> Result<RestoreReport> {
         let listing = backup.get_store()?.list(None);
         let mut names: Vec<_> = (listing.map_ok(|object| object.location.to_string()))
@@ -121,7 +121,7 @@ impl Archive {
 
     /// Returns whether the object was written, or `None` if `name` is not part of the history.
     async fn restore_object(&self, backup: &Self, name: &str) -> Result<Option<bool>> {
-        let components = Vec::from_iter(name.split('/'));
+        let mut components = Vec::from_iter(name.split('/'));
         if let ["progress", archiver_name] = components[..] {
             let own = ignore_invalid(self.read_marker(archiver_name).await)?;
             if own.is_none_or(|own| own.master_height == 0)
@@ -139,18 +139,23 @@ impl Archive {
         if ignore_invalid(self.get_object(name).await)?.as_ref() == Some(&bytes) {
             return Ok(Some(false));
         }
-        let result = match components[1..] {
-            ["start"] => self.copy_value::<ApprovedEpochStart>(name, bytes).await,
-            ["abandoned", _] => self.create_object(name, bytes).await,
-            [_, "snapshots", _] => self.copy_value::<Vec<u8>>(name, bytes).await,
-            [.., last] if ObjectName::parse(last).is_none() => return Ok(None),
-            [MASTER_STREAM, _, _] => {
+        components.retain(|component| *component != UNIQUE_DIRECTORY);
+        let object_name = components.last().and_then(|last| ObjectName::parse(last));
+        let result = match (&components[1..], object_name) {
+            (["start"], _) => self.copy_value::<ApprovedEpochStart>(name, bytes).await,
+            (["abandoned", _], _) => self.create_object(name, bytes).await,
+            ([_, "snapshots", _], _) => self.copy_value::<Vec<u8>>(name, bytes).await,
+            ([MASTER_STREAM, _, _], Some(object_name)) => {
                 let stream = Stream::new(self, epoch, MASTER_STREAM);
-                stream.copy_object::<MasterObject>(name, bytes).await
+                stream
+                    .copy_object::<MasterObject>(name, &object_name, bytes)
+                    .await
             }
-            [shard, kind, _, _] => {
+            ([shard, kind, _, _], Some(object_name)) => {
                 let stream = Stream::new(self, epoch, &format!("{shard}/{kind}"));
-                stream.copy_object::<ShardObject>(name, bytes).await
+                stream
+                    .copy_object::<ShardObject>(name, &object_name, bytes)
+                    .await
             }
             _ => return Ok(None),
         };

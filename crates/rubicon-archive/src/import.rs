@@ -12,7 +12,7 @@ use crate::{
     Archive, ArchiveReader, Result,
     master_blocks::{FullEntry, MASTER_STREAM},
     shard_blocks::ShardObject,
-    stream::Stream,
+    stream::{Stream, StreamWriter},
 };
 
 /// No archiver runs in this epoch, so its directory holds only imported history.
@@ -28,7 +28,7 @@ impl Archive {
     pub async fn import_master_blocks(&self, blocks: &[Arc<FinalMasterBlock>]) -> Result<()> {
         let blocks = blocks.iter().cloned();
         let entries = Vec::from_iter(blocks.map(|block| FullEntry { block, state: None }));
-        Stream::new(self, IMPORT_EPOCH, MASTER_STREAM)
+        StreamWriter::new(Stream::new(self, IMPORT_EPOCH, MASTER_STREAM))
             .append_master_entries(&entries)
             .await
     }
@@ -37,7 +37,9 @@ impl Archive {
     /// blocks of `shard`. Idle blocks may be left out, but one call must not span a gap.
     pub async fn import_traces(&self, shard: ShardId, traces: &[(u64, Bytes)]) -> Result<()> {
         let stream = Stream::new(self, IMPORT_EPOCH, &format_trace_stream(shard));
-        stream.append_entries::<ShardObject>(traces).await
+        StreamWriter::new(stream)
+            .append_entries::<ShardObject>(traces)
+            .await
     }
 }
 

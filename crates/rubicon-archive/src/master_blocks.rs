@@ -15,7 +15,7 @@ use rubicon_types::{Hash, Header, ShardId, merkle};
 use crate::{
     Result,
     shard_blocks::{derive_idle_position, is_idle},
-    stream::{EntryStatus, Stream, StreamObject},
+    stream::{EntryStatus, StreamObject, StreamWriter},
 };
 
 pub(crate) const MASTER_STREAM: &str = "master";
@@ -203,10 +203,10 @@ impl StreamObject for MasterObject {
     }
 }
 
-impl Stream {
+impl StreamWriter {
     /// Appends ascending `entries`. No object spans a gap, which would break the hash chain that
     /// proves its reduced blocks.
-    pub async fn append_master_entries(&self, entries: &[FullEntry]) -> Result<()> {
+    pub async fn append_master_entries(&mut self, entries: &[FullEntry]) -> Result<()> {
         let is_child = |parent: &FullEntry, child: &FullEntry| {
             parent.block.block.height + 1 == child.block.block.height
         };

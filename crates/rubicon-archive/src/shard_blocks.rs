@@ -90,8 +90,8 @@ pub(crate) fn describe_block(header: &Header) -> String {
     format!("block {} of shard {}", header.height, header.shard)
 }
 
-/// The encoded blocks or traces of one object, each with its height, ascending. A legacy object
-/// has an empty entry for a lost block.
+/// The encoded blocks or traces of one object, each with its height, ascending. An object of
+/// version 0.5.0 has an empty entry for a lost block.
 pub(crate) struct ShardObject(Vec<(u64, Bytes)>);
 
 impl ShardObject {

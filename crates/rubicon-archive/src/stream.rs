@@ -1,8 +1,10 @@
-//! Streams: the master chain's blocks, or one shard's, in objects named `FIRST-LAST-HASH`.
+//! Streams: the master chain's blocks, or one shard's, in objects.
 //!
-//! A name determines its content, so copying objects between archives never replaces history.
-//! Objects may overlap and may skip heights, so a look-up tries every one that can hold its height.
-//! Versions up to 0.5.0 wrote *legacy* objects, named `FIRST`, and `late/HEIGHT` for skipped heights.
+//! A *primary* object is named `FIRST`. It starts above the primary one before it, and ends below
+//! the next, so concurrent writers compete for one name. Version 0.5.0 reads only these, and its
+//! own `late/HEIGHT` objects. A *unique* object is named `FIRST-LAST-HASH`, so no copy between
+//! archives can replace it with other content. Copies can make any objects overlap, so a look-up
+//! tries every one that can hold its height.
 
 use std::{
     cmp::Reverse,
@@ -23,6 +25,8 @@ use crate::{
 
 /// The heights per directory. An object spans fewer, so a look-up lists at most two directories.
 pub(crate) const DIRECTORY_HEIGHTS: u64 = 4096;
+/// The subdirectory of a stream that has the directories of its unique objects.
+pub(crate) const UNIQUE_DIRECTORY: &str = "unique";
 /// A sequential reader needs the current object, and the previous one for parents and backlogs.
 const CACHED_OBJECT_COUNT: usize = 2;
 
@@ -60,7 +64,7 @@ pub(crate) fn format_epoch_directory(epoch: u32) -> String {
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ObjectName {
     pub first_height: u64,
-    /// `None` for a legacy object.
+    /// `None` for a primary object.
     pub last_height: Option<u64>,
     text: String,
 }
@@ -79,6 +83,10 @@ impl ObjectName {
             last_height: last,
             text: text.to_owned(),
         })
+    }
+
+    pub fn is_primary(&self) -> bool {
+        self.last_height.is_none()
     }
 
     /// The heights that the object may hold.
@@ -104,8 +112,13 @@ impl Stream {
 
     /// The objects that start in the directory of `height`, ascending.
     pub async fn list_names(&self, height: u64) -> Result<Vec<ObjectName>> {
-        let texts = (self.archive.list_objects(&self.format_directory(height))).await?;
-        let mut names = Vec::from_iter(texts.iter().filter_map(|text| ObjectName::parse(text)));
+        let mut names = Vec::new();
+        for is_primary in [true, false] {
+            let directory = self.format_directory(height, is_primary);
+            let texts = self.archive.list_objects(&directory).await?;
+            let parsed = texts.iter().filter_map(|text| ObjectName::parse(text));
+            names.extend(parsed.filter(|name| name.is_primary() == is_primary));
+        }
         names.sort_unstable();
         Ok(names)
     }
@@ -118,11 +131,16 @@ impl Stream {
 
     /// A height in each directory of objects, descending.
     pub async fn list_directory_heights(&self) -> Result<Vec<u64>> {
-        let names = self.archive.list_directories(&self.directory).await?;
+        let mut names = self.archive.list_directories(&self.directory).await?;
+        if names.iter().any(|name| name == UNIQUE_DIRECTORY) {
+            let directory = format!("{}/{UNIQUE_DIRECTORY}", self.directory);
+            names.extend(self.archive.list_directories(&directory).await?);
+        }
         let numbers = names.iter().filter_map(|name| name.parse::<u32>().ok());
         let mut heights =
             Vec::from_iter(numbers.map(|number| u64::from(number) * DIRECTORY_HEIGHTS));
         heights.sort_unstable_by_key(|height| Reverse(*height));
+        heights.dedup();
         Ok(heights)
     }
 
@@ -137,14 +155,31 @@ impl Stream {
         Ok(self.archive.read_value(&name).await?.map(T::unpack_entries))
     }
 
-    /// Stores the object `bytes`, which spans `heights`. Returns `false` if it exists and is intact.
-    async fn write_object<T: StreamObject>(
+    /// Returns `false` if an intact primary object starts at `first_height`.
+    async fn write_primary_object<T: StreamObject>(
+        &self,
+        first_height: u64,
+        bytes: Bytes,
+    ) -> Result<bool> {
+        let directory = self.format_directory(first_height, true);
+        let name = format!("{directory}/{first_height:012}");
+        (self
+            .archive
+            .create_or_repair_object::<T::Stored>(&name, bytes))
+        .await
+    }
+
+    /// Stores `bytes`, which span `heights`. Returns `false` if that object exists and is intact.
+    async fn write_unique_object<T: StreamObject>(
         &self,
         heights: RangeInclusive<u64>,
         bytes: Bytes,
     ) -> Result<bool> {
         let (first, last) = heights.into_inner();
-        let (directory, hash) = (self.format_directory(first), Hash::of(&bytes).to_string());
+        let (directory, hash) = (
+            self.format_directory(first, false),
+            Hash::of(&bytes).to_string(),
+        );
         let name = format!("{directory}/{first:012}-{last:012}-{hash:.16}");
         (self
             .archive
@@ -152,30 +187,45 @@ impl Stream {
         .await
     }
 
-    /// Like [`Self::write_object`], for the object `source_name` of another archive.
+    /// Stores the object `source_path` of another archive. It keeps its `name`, unless a primary
+    /// object spans that height. Returns `false` if this stream has it.
     pub async fn copy_object<T: StreamObject>(
         &self,
-        source_name: &str,
+        source_path: &str,
+        name: &ObjectName,
         bytes: Bytes,
     ) -> Result<bool> {
         let stored = decode_object(&bytes)
-            .map_err(|reason| ArchiveError::new_invalid(source_name, reason))?;
+            .map_err(|reason| ArchiveError::new_invalid(source_path, reason))?;
         let heights = T::unpack_entries(stored).list_heights();
-        match heights.first().zip(heights.last()) {
-            Some((&first, &last)) => self.write_object::<T>(first..=last, bytes).await,
-            None => Ok(false),
+        let Some((&first, &last)) = heights.first().zip(heights.last()) else {
+            return Ok(false);
+        };
+        if name.is_primary() {
+            let height = name.first_height;
+            let names = self.list_overlapping_names(height..=height).await?;
+            let (_, free_height) = self.compare_entries::<T>(&names, &[]).await?;
+            if free_height <= height
+                && self
+                    .write_primary_object::<T>(height, bytes.clone())
+                    .await?
+            {
+                return Ok(true);
+            }
         }
+        self.write_unique_object::<T>(first..=last, bytes).await
     }
 
-    /// The objects that may hold one of `heights`. It omits the legacy objects that another one
-    /// follows below `heights`, and the previous directory if this one has a lower object.
+    /// The objects that may hold one of `heights`. It omits the primary objects that another one
+    /// follows below `heights`, and the previous directory if this one has a lower primary object.
     async fn list_overlapping_names(
         &self,
         heights: RangeInclusive<u64>,
     ) -> Result<Vec<ObjectName>> {
         let (first, last) = heights.into_inner();
+        let is_lower = |name: &&ObjectName| name.is_primary() && name.first_height <= first;
         let mut names = self.list_names(first).await?;
-        if names.first().is_none_or(|name| name.first_height > first)
+        if !names.iter().any(|name| is_lower(&name))
             && let Some(earlier) = first.checked_sub(DIRECTORY_HEIGHTS)
         {
             names.splice(..0, self.list_names(earlier).await?);
@@ -183,51 +233,31 @@ impl Stream {
         if last / DIRECTORY_HEIGHTS > first / DIRECTORY_HEIGHTS {
             names.extend(self.list_names(last).await?);
         }
-        let nearest = names
-            .iter()
-            .rfind(|name| name.first_height <= first)
-            .cloned();
+        let nearest = names.iter().rfind(is_lower).cloned();
         names.retain(|name| {
             name.first_height <= last
                 && *name.get_height_range().end() >= first
-                && (name.last_height.is_some() || Some(name) >= nearest.as_ref())
+                && (!name.is_primary() || Some(name) >= nearest.as_ref())
         });
         Ok(names)
     }
 
-    /// Makes the ascending `entries` durable. Those that the stream already holds are compared, and
-    /// usually not written again.
-    pub async fn append_entries<T: StreamObject>(&self, mut entries: &[T::Entry]) -> Result<()> {
-        while let Some(first_height) = entries.first().map(T::get_height) {
-            let end_height = first_height + DIRECTORY_HEIGHTS;
-            let batch;
-            (batch, entries) = entries
-                .split_at(entries.partition_point(|entry| T::get_height(entry) < end_height));
-            let stored_flags = self.compare_entries::<T>(batch).await?;
-            let mut rest = batch;
-            for flags in Vec::from_iter(stored_flags.chunk_by(bool::eq)) {
-                let run;
-                (run, rest) = rest.split_at(flags.len());
-                if !flags[0] {
-                    let bytes = encode_object(&T::pack_entries(run));
-                    self.write_object::<T>(get_height_range::<T>(run), bytes)
-                        .await?;
-                }
-            }
-        }
-        Ok(())
-    }
-
-    /// Returns for each of `entries` whether an intact object holds it.
-    async fn compare_entries<T: StreamObject>(&self, entries: &[T::Entry]) -> Result<Vec<bool>> {
-        let mut stored_flags = vec![false; entries.len()];
-        for name in self
-            .list_overlapping_names(get_height_range::<T>(entries))
-            .await?
-        {
-            let Some(object) = ignore_invalid(self.read_object::<T>(&name).await)? else {
+    /// Returns for each of `entries` whether an intact object among `names` holds it, and the lowest
+    /// height above the intact primary ones.
+    async fn compare_entries<T: StreamObject>(
+        &self,
+        names: &[ObjectName],
+        entries: &[T::Entry],
+    ) -> Result<(Vec<bool>, u64)> {
+        let (mut stored_flags, mut free_height) = (vec![false; entries.len()], 0);
+        for name in names {
+            let Some(object) = ignore_invalid(self.read_object::<T>(name).await)? else {
                 continue;
             };
+            if name.is_primary() {
+                let last_height = object.list_heights().pop().unwrap_or(0);
+                free_height = last_height.max(name.first_height).saturating_add(1);
+            }
             for (entry, is_stored) in entries.iter().zip(&mut stored_flags) {
                 match object.compare_entry(entry) {
                     EntryStatus::Stored => *is_stored = true,
@@ -235,22 +265,118 @@ impl Stream {
                     EntryStatus::Conflicting => {
                         return Err(ArchiveError::Conflict(format!(
                             "{} has another block at height {}",
-                            self.format_name(&name),
+                            self.format_name(name),
                             T::get_height(entry)
                         )));
                     }
                 }
             }
         }
-        Ok(stored_flags)
+        Ok((stored_flags, free_height))
     }
 
-    fn format_directory(&self, height: u64) -> String {
-        format!("{}/{:09}", self.directory, height / DIRECTORY_HEIGHTS)
+    fn format_directory(&self, height: u64, is_primary: bool) -> String {
+        let number = height / DIRECTORY_HEIGHTS;
+        match is_primary {
+            true => format!("{}/{number:09}", self.directory),
+            false => format!("{}/{UNIQUE_DIRECTORY}/{number:09}", self.directory),
+        }
     }
 
     fn format_name(&self, name: &ObjectName) -> String {
-        format!("{}/{}", self.format_directory(name.first_height), name.text)
+        let directory = self.format_directory(name.first_height, name.is_primary());
+        format!("{directory}/{}", name.text)
+    }
+}
+
+/// Appends runs of entries to a stream.
+pub(crate) struct StreamWriter {
+    stream: Stream,
+    /// The first height of the last primary object that this writer created, which it need not read.
+    created_height: Option<u64>,
+    /// A lost archive may have had the entries up to this height, and a copy of its backup may
+    /// replace a primary object that starts there. Such an object gets a unique copy.
+    pub max_refill_height: u64,
+}
+
+impl StreamWriter {
+    pub fn new(stream: Stream) -> Self {
+        Self {
+            stream,
+            created_height: None,
+            max_refill_height: 0,
+        }
+    }
+
+    /// Makes the ascending `entries` durable. Those that the stream already holds are compared, not
+    /// written. They must be above those of earlier calls.
+    pub async fn append_entries<T: StreamObject>(
+        &mut self,
+        mut entries: &[T::Entry],
+    ) -> Result<()> {
+        // The first height of the last primary object that another writer created first.
+        let mut taken_height = None;
+        while let Some(first) = entries.first().map(T::get_height) {
+            let select_below = |end_height| {
+                &entries[..entries.partition_point(|entry| T::get_height(entry) < end_height)]
+            };
+            let mut run = select_below(first + DIRECTORY_HEIGHTS);
+            let mut names = (self
+                .stream
+                .list_overlapping_names(get_height_range::<T>(run)))
+            .await?;
+            let is_next = |name: &&ObjectName| name.is_primary() && name.first_height > first;
+            if let Some(next) = names.iter().find(is_next) {
+                run = select_below(next.first_height);
+            }
+            let last = *get_height_range::<T>(run).end();
+            names.retain(|name| {
+                name.first_height <= last
+                    && !(name.is_primary() && Some(name.first_height) == self.created_height)
+            });
+            let (stored_flags, free_height) = self.stream.compare_entries::<T>(&names, run).await?;
+            let mut count = (stored_flags.iter())
+                .take_while(|&&is_stored| is_stored == stored_flags[0])
+                .count();
+            if !stored_flags[0] {
+                if first < free_height {
+                    count = count.min(select_below(free_height).len());
+                }
+                let is_primary = first >= free_height && taken_height != Some(first);
+                if !self.write_run::<T>(&run[..count], is_primary).await? {
+                    taken_height = Some(first);
+                    continue;
+                }
+            }
+            entries = &entries[count..];
+        }
+        Ok(())
+    }
+
+    /// Returns `false`, and writes nothing, if `is_primary` and that name is taken.
+    async fn write_run<T: StreamObject>(
+        &mut self,
+        run: &[T::Entry],
+        is_primary: bool,
+    ) -> Result<bool> {
+        let (heights, bytes) = (
+            get_height_range::<T>(run),
+            encode_object(&T::pack_entries(run)),
+        );
+        let (stream, first) = (&self.stream, *heights.start());
+        if is_primary {
+            if !stream
+                .write_primary_object::<T>(first, bytes.clone())
+                .await?
+            {
+                return Ok(false);
+            }
+            self.created_height = Some(first);
+        }
+        if !is_primary || first <= self.max_refill_height {
+            stream.write_unique_object::<T>(heights, bytes).await?;
+        }
+        Ok(true)
     }
 }
 
@@ -268,9 +394,9 @@ pub(crate) struct StreamReader<T> {
 
 struct ObjectCache<T> {
     objects: VecDeque<Arc<T>>,
-    /// The heights in the legacy objects near the last look-up, by first height. Without them, each
+    /// The heights in the primary objects near the last look-up, by first height. Without them, each
     /// look-up of a missing height would download all of these objects.
-    legacy_heights: BTreeMap<u64, Vec<u64>>,
+    primary_heights: BTreeMap<u64, Vec<u64>>,
 }
 
 impl<T: StreamObject> StreamReader<T> {
@@ -279,7 +405,7 @@ impl<T: StreamObject> StreamReader<T> {
             stream,
             cache: tokio::sync::Mutex::new(ObjectCache {
                 objects: VecDeque::new(),
-                legacy_heights: BTreeMap::new(),
+                primary_heights: BTreeMap::new(),
             }),
         }
     }
@@ -293,7 +419,7 @@ impl<T: StreamObject> StreamReader<T> {
     ) -> Result<Option<R>> {
         let ObjectCache {
             objects,
-            legacy_heights,
+            primary_heights,
         } = &mut *self.cache.lock().await;
         for index in 0..objects.len() {
             if let Some(entry) = select(&objects[index]) {
@@ -301,19 +427,21 @@ impl<T: StreamObject> StreamReader<T> {
                 return Ok(Some(entry));
             }
         }
-        legacy_heights.retain(|first, _| first.abs_diff(height) < 2 * DIRECTORY_HEIGHTS);
-        let (mut result, mut nearest, mut has_legacy_name) = (Ok(None), None, false);
+        primary_heights.retain(|first, _| first.abs_diff(height) < 2 * DIRECTORY_HEIGHTS);
+        let (mut result, mut nearest, mut has_primary_name) = (Ok(None), None, false);
         for directory_height in [Some(height), height.checked_sub(DIRECTORY_HEIGHTS)]
             .into_iter()
             .flatten()
         {
             let mut names = self.stream.list_names(directory_height).await?;
             names.retain(|name| name.first_height <= height);
-            nearest = nearest.or(names.last().cloned());
+            nearest = nearest.or(names.last().map(|name| name.first_height));
             for name in names.into_iter().rev() {
-                let is_legacy = name.last_height.is_none();
-                has_legacy_name |= is_legacy;
-                let known_heights = legacy_heights.get(&name.first_height).filter(|_| is_legacy);
+                let is_primary = name.is_primary();
+                has_primary_name |= is_primary;
+                let known_heights = primary_heights
+                    .get(&name.first_height)
+                    .filter(|_| is_primary);
                 if !name.get_height_range().contains(&height)
                     || known_heights.is_some_and(|heights| !heights.contains(&height))
                 {
@@ -321,8 +449,8 @@ impl<T: StreamObject> StreamReader<T> {
                 }
                 match self.stream.read_object::<T>(&name).await {
                     Ok(Some(object)) => {
-                        if is_legacy {
-                            legacy_heights.insert(name.first_height, object.list_heights());
+                        if is_primary {
+                            primary_heights.insert(name.first_height, object.list_heights());
                         }
                         let object = Arc::new(object);
                         if let Some(entry) = select(&object) {
@@ -332,14 +460,15 @@ impl<T: StreamObject> StreamReader<T> {
                         }
                     }
                     Ok(None) => {}
-                    // A damaged legacy object is taken to end where the next object starts.
+                    // A damaged primary object is taken to end where the next object starts.
                     Err(ArchiveError::Invalid { .. })
-                        if result.is_err() || (is_legacy && nearest.as_ref() != Some(&name)) => {}
+                        if result.is_err()
+                            || (is_primary && nearest != Some(name.first_height)) => {}
                     Err(error) => result = Err(error),
                 }
             }
         }
-        if has_legacy_name
+        if has_primary_name
             && let Some(late) = self.stream.read_late_object(height).await?
             && let Some(entry) = select(&Arc::new(late))
         {

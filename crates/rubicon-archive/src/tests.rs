@@ -20,7 +20,7 @@ use crate::{
     object::{decode_object, encode_object},
     protocol::{ArchiveProgress, ShardProgress},
     shard_blocks::{ShardObject, derive_idle_position, get_idle_body},
-    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject},
+    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamWriter},
 };
 
 mod abandoned;
@@ -104,8 +104,8 @@ async fn append_blocks(
     epoch: u32,
     entries: &[FullEntry],
 ) -> crate::Result<()> {
-    let stream = Stream::new(reader.archive(), epoch, MASTER_STREAM);
-    stream.append_entries::<MasterObject>(entries).await
+    let mut writer = StreamWriter::new(Stream::new(reader.archive(), epoch, MASTER_STREAM));
+    writer.append_entries::<MasterObject>(entries).await
 }
 
 fn create_progress(master_height: u64) -> ArchiveProgress {
@@ -254,8 +254,8 @@ async fn second_writer_stores_the_blocks_that_the_first_skipped() {
             .iter()
             .map(|&(height, text)| (height, Bytes::from(text)))
             .collect();
-        let stream = Stream::new(reader.archive(), 1, "blocks");
-        stream.append_entries::<ShardObject>(&entries).await
+        let mut writer = StreamWriter::new(Stream::new(reader.archive(), 1, "blocks"));
+        writer.append_entries::<ShardObject>(&entries).await
     };
     let read_entry = |height| reader.read_shard_entry(1, "blocks".into(), height, |_| true);
     let partial = [(1, ""), (2, "b"), (4, "d"), (5, "")];
@@ -296,7 +296,7 @@ async fn damaged_marker_and_last_object_do_not_stop_a_writer() {
     assert!(reader.read_master_block(4).await.unwrap().is_some());
     append_blocks(&reader, 1, &entries).await.unwrap();
     assert_blocks_stored(&reader, &entries).await;
-    let copy = (reader.archive()).get_object("epoch-1/master/000000000/000000000001");
+    let copy = (reader.archive()).get_object("damaged/epoch-1/master/000000000/000000000001");
     assert_eq!(copy.await.unwrap().unwrap(), [1, 2, 3][..]);
 }
 
@@ -310,17 +310,21 @@ async fn assert_blocks_stored(reader: &ArchiveReader<PaymentsApplication>, entri
 
 #[tokio::test]
 async fn master_objects_of_a_writer_that_skipped_blocks_do_not_overlap_those_of_another() {
-    // Each step is the indexes of the entries that one of two writers appends.
+    // Each step is the index of a writer, and the indexes of the entries that it appends.
     for (steps, expected_heights) in [
-        ([0..2, 2..9, 4..6], &[1, 3][..]),
-        ([0..2, 4..6, 2..9], &[1, 3, 5, 7]),
+        ([(0, 0..2), (1, 2..9), (0, 4..6)], &[1, 3][..]),
+        ([(1, 0..2), (0, 4..6), (1, 2..9)], &[1, 3, 5, 7]),
     ] {
         let reader = create_reader();
         let genesis_state = MasterState::genesis(reader.genesis());
         let entries = extend_chain(reader.verifier(), &genesis_state, 600, 9);
         let stream = Stream::new(reader.archive(), 1, MASTER_STREAM);
-        for range in steps {
-            stream.append_master_entries(&entries[range]).await.unwrap();
+        let mut writers = [(); 2].map(|()| StreamWriter::new(stream.clone()));
+        for (index, range) in steps {
+            writers[index]
+                .append_master_entries(&entries[range])
+                .await
+                .unwrap();
         }
         assert_eq!(
             stream.list_first_heights(1).await.unwrap(),

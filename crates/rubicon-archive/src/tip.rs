@@ -3,8 +3,9 @@
 //! The progress markers can be lower: blocks are written before the marker, and a restore in place
 //! resets the markers but deletes no object.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
+use futures::{StreamExt, stream};
 use rubicon_engine::Application;
 
 use crate::{
@@ -13,6 +14,21 @@ use crate::{
     master_blocks::{MASTER_STREAM, MasterObject},
     stream::{DIRECTORY_HEIGHTS, ObjectName, Stream, StreamObject},
 };
+
+/// The name of a primary object does not say where it ends, so every one near the tip is read.
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// The last height of the master object `name`, or any height below `min_height` if it ends there.
+async fn read_last_height(stream: &Stream, name: &ObjectName, min_height: u64) -> Result<u64> {
+    let max_height = *name.get_height_range().end();
+    if !name.is_primary() || max_height < min_height {
+        return Ok(max_height);
+    }
+    let object = stream.read_object::<MasterObject>(name).await?;
+    Ok(object
+        .and_then(|object| object.list_heights().pop())
+        .unwrap_or(0))
+}
 
 impl<A: Application> ArchiveReader<A> {
     /// The highest master block that no epoch start has dropped. A damaged object above it is an
@@ -38,15 +54,25 @@ impl<A: Application> ArchiveReader<A> {
                 if directory_height + 2 * DIRECTORY_HEIGHTS <= get_min_height(&tip) {
                     break;
                 }
-                for name in stream.list_names(directory_height).await?.into_iter().rev() {
-                    let mut result = self
-                        .find_last_block(
-                            &stream,
-                            &name,
-                            get_min_height(&tip),
-                            !skips_damaged_objects,
-                        )
-                        .await;
+                let (stream, names) = (&stream, stream.list_names(directory_height).await?);
+                let min_height = get_min_height(&tip);
+                let mut objects = stream::iter(names.into_iter().rev())
+                    .map(|name| async move {
+                        let last_height = read_last_height(stream, &name, min_height).await;
+                        (name.first_height, last_height)
+                    })
+                    .buffered(MAX_CONCURRENT_READS);
+                while let Some((first_height, last_height)) = objects.next().await {
+                    let min_height = get_min_height(&tip);
+                    let mut result = match last_height {
+                        Ok(last_height) => {
+                            let heights = first_height.max(min_height)..=last_height;
+                            self.find_last_block(heights, !skips_damaged_objects).await
+                        }
+                        // A damaged object is taken to end below a block of another object.
+                        Err(ArchiveError::Invalid { .. }) if first_height < min_height => Ok(None),
+                        Err(error) => Err(error),
+                    };
                     if skips_damaged_objects {
                         result = ignore_invalid(result);
                     }
@@ -57,26 +83,13 @@ impl<A: Application> ArchiveReader<A> {
         Ok(tip)
     }
 
-    /// The highest block from `min_height` within the range of the object `name`.
+    /// The highest block in `heights`.
     async fn find_last_block(
         &self,
-        stream: &Stream,
-        name: &ObjectName,
-        min_height: u64,
+        heights: RangeInclusive<u64>,
         derives_starts: bool,
     ) -> Result<Option<Arc<ArchivedMasterBlock>>> {
-        let (first_height, mut last_height) = name.get_height_range().into_inner();
-        if name.last_height.is_none() && last_height >= min_height {
-            let mut result = stream.read_object::<MasterObject>(name).await;
-            // A damaged legacy object is taken to end below a block of another object.
-            if first_height < min_height {
-                result = ignore_invalid(result);
-            }
-            last_height = result?
-                .and_then(|object| object.list_heights().pop())
-                .unwrap_or(0);
-        }
-        for height in (first_height.max(min_height)..=last_height).rev() {
+        for height in heights.rev() {
             if derives_starts {
                 self.derive_epoch_starts(height).await?;
             }

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
-use super::{Archiver, POLL_INTERVAL, writer::append_blocks};
+use super::{Archiver, POLL_INTERVAL, writer::BlockWriter};
 use crate::{
     ArchiveReader, Result,
     error::ignore_invalid,
@@ -313,13 +313,11 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn write_refill(&mut self) -> Result<()> {
         let refill = std::mem::take(&mut self.refill);
         if refill.byte_count > 0 && self.is_current() {
-            append_blocks(
-                self.reader.archive(),
-                self.progress.epoch,
-                &refill.shard_entries,
-                &refill.master_entries,
-            )
-            .await?;
+            let mut writer = BlockWriter::new(self.archiver, self.progress.epoch);
+            writer.set_refill_heights(None);
+            writer
+                .write_blocks(&refill.shard_entries, &refill.master_entries)
+                .await?;
         }
         (self.archiver.status).send_modify(|status| drop(status.damage.remove(&self.scope)));
         Ok(())

@@ -14,40 +14,80 @@ use super::{
     buffer::{Buffer, FetchedBlocks},
 };
 use crate::{
-    Archive, ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
+    ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
     master_blocks::{FullEntry, MASTER_STREAM},
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
     snapshots::SnapshotId,
-    stream::Stream,
+    stream::{Stream, StreamWriter},
 };
 
 const MAX_CONCURRENT_WRITES: usize = 16;
+/// A chain up to this master height is younger than the archiver's write interval, so it has no backup.
+const MAX_NEW_CHAIN_HEIGHT: u64 = 8;
 
-/// Appends to the streams of `epoch`: the shard blocks before the master blocks that list them.
-pub(super) async fn append_blocks(
-    archive: &Archive,
-    epoch: u32,
-    shard_entries: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
-    master_entries: &[FullEntry],
-) -> Result<()> {
-    let mut writes = Vec::new();
-    for (&shard, entries) in shard_entries {
-        let stream = Stream::new(archive, epoch, &format_block_stream(shard));
-        writes.push(async move { stream.append_entries::<ShardObject>(entries).await }.boxed());
+/// Appends to the streams of one archiver and epoch.
+pub(super) struct BlockWriter {
+    master_writer: StreamWriter,
+    shard_writers: BTreeMap<ShardId, StreamWriter>,
+}
+
+impl BlockWriter {
+    pub fn new(archiver: &Archiver<impl Application>, epoch: u32) -> Self {
+        let archive = archiver.history.archive();
+        let create_writer = |name: &str| StreamWriter::new(Stream::new(archive, epoch, name));
+        Self {
+            master_writer: create_writer(MASTER_STREAM),
+            shard_writers: (archiver.shards.iter())
+                .map(|shard| (shard, create_writer(&format_block_stream(shard))))
+                .collect(),
+        }
     }
-    stream::iter(writes)
-        .buffer_unordered(MAX_CONCURRENT_WRITES)
-        .try_collect::<()>()
-        .await?;
-    let stream = Stream::new(archive, epoch, MASTER_STREAM);
-    stream.append_master_entries(master_entries).await
+
+    /// Sets each stream's [`StreamWriter::max_refill_height`] to its height in `tip`, or to the
+    /// maximum if that is unknown.
+    pub fn set_refill_heights(&mut self, tip: Option<&MasterState>) {
+        let get_height = |select: &dyn Fn(&MasterState) -> u64| match tip {
+            Some(tip) if tip.height <= MAX_NEW_CHAIN_HEIGHT => 0,
+            Some(tip) => select(tip),
+            None => u64::MAX,
+        };
+        self.master_writer.max_refill_height = get_height(&|tip| tip.height);
+        for (shard, writer) in &mut self.shard_writers {
+            writer.max_refill_height = get_height(&|tip| tip.shards[shard.index()].header.height);
+        }
+    }
+
+    /// Writes the shard blocks before the master blocks that list them.
+    pub async fn write_blocks(
+        &mut self,
+        shard_entries: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+        master_entries: &[FullEntry],
+    ) -> Result<()> {
+        let mut writes = Vec::new();
+        for (shard, writer) in &mut self.shard_writers {
+            let entries = shard_entries.get(shard);
+            writes.extend(
+                entries.map(|entries| writer.append_entries::<ShardObject>(entries).boxed()),
+            );
+        }
+        stream::iter(writes)
+            .buffer_unordered(MAX_CONCURRENT_WRITES)
+            .try_collect::<()>()
+            .await?;
+        self.master_writer
+            .append_master_entries(master_entries)
+            .await
+    }
 }
 
 /// After an error it is dropped, and a new one resumes from the archive, as after a crash.
 pub(super) struct EpochWriter<'a, A> {
     archiver: &'a Archiver<A>,
     buffer: Buffer,
+    block_writer: BlockWriter,
+    /// Whether `block_writer` knows how far the chain was when this writer started.
+    has_refill_heights: bool,
     /// The state after the last buffered master block, or after a later one.
     state: Option<Arc<MasterState>>,
     /// The master height of each written snapshot that is unusable until that block is archived.
@@ -86,6 +126,8 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         archiver.write_marker(lock, &progress).await?;
         Ok(Self {
             archiver,
+            block_writer: BlockWriter::new(archiver, progress.epoch),
+            has_refill_heights: false,
             state,
             pending_snapshots: BTreeMap::new(),
             buffer: archiver.create_buffer(progress),
@@ -129,6 +171,13 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                         .reader()
                         .write_epoch_starts(master_block.summary.height))
                     .await?;
+                }
+                if !self.has_refill_heights {
+                    let tip = history
+                        .fetch_master_state(master_block.summary.height)
+                        .await;
+                    self.block_writer.set_refill_heights(tip.as_deref());
+                    self.has_refill_heights = tip.is_some();
                 }
                 let has_loss = fetched.has_loss;
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
@@ -196,14 +245,9 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         if let Some(state) = &self.state {
             self.buffer.attach_state(state.clone());
         }
-        let (archive, buffer) = (self.archiver.history.archive(), &self.buffer);
-        append_blocks(
-            archive,
-            buffer.progress.epoch,
-            &buffer.shard_entries,
-            &buffer.master_entries,
-        )
-        .await?;
+        self.block_writer
+            .write_blocks(&self.buffer.shard_entries, &self.buffer.master_entries)
+            .await?;
         self.commit_progress().await
     }
 

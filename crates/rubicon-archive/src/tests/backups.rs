@@ -76,12 +76,13 @@ async fn copy_that_overwrites_objects_only_adds_blocks() {
     let [backup, refilled] = [(); 2].map(|()| create_reader());
     let mut refill_entries = create_entries(1..=9);
     refill_entries.drain(1..4);
-    for (reader, entries) in [
-        (&backup, create_entries(1..=5)),
-        (&refilled, refill_entries),
+    for (reader, entries, max_refill_height) in [
+        (&backup, create_entries(1..=5), 0),
+        (&refilled, refill_entries, 1),
     ] {
-        let stream = Stream::new(reader.archive(), 1, STREAM);
-        stream
+        let mut writer = StreamWriter::new(Stream::new(reader.archive(), 1, STREAM));
+        writer.max_refill_height = max_refill_height;
+        writer
             .append_entries::<ShardObject>(&entries)
             .await
             .unwrap();
@@ -96,6 +97,37 @@ async fn copy_that_overwrites_objects_only_adds_blocks() {
             .unwrap();
     }
     assert_entries_stored(&refilled, 9).await;
+}
+
+/// Version 0.5.0 reads only the object whose name is the highest number up to a height.
+#[tokio::test]
+async fn version_0_5_0_finds_written_and_restored_blocks() {
+    let [written, restored] = [(); 2].map(|()| create_reader());
+    for heights in [4..=6, 1..=9, 8..=12] {
+        let mut writer = StreamWriter::new(Stream::new(written.archive(), 1, STREAM));
+        writer.max_refill_height = 5;
+        (writer
+            .append_entries::<ShardObject>(&create_entries(heights))
+            .await)
+            .unwrap();
+    }
+    restored
+        .archive()
+        .restore_backup(written.archive())
+        .await
+        .unwrap();
+    for archive in [written.archive(), restored.archive()] {
+        let names = archive.list_objects(DIRECTORY).await.unwrap();
+        for (height, expected) in create_entries(1..=12) {
+            let is_lower = |name: &&String| name.parse().is_ok_and(|first: u64| first <= height);
+            let name = format!("{DIRECTORY}/{}", names.iter().rfind(is_lower).unwrap());
+            let stored = archive.read_value(&name).await.unwrap().unwrap();
+            assert_eq!(
+                ShardObject::unpack_entries(stored).get_entry(height),
+                Some(&expected)
+            );
+        }
+    }
 }
 
 #[tokio::test]
@@ -169,8 +201,8 @@ async fn backup_of_another_branch_is_refused() {
                 .unwrap();
             let result = refilled.archive().restore_backup(backup.archive()).await;
             assert_eq!(result.is_ok(), is_accepted, "{result:?}");
-            let names = refilled.archive().list_objects("epoch-1/master/000000000");
-            assert_eq!(names.await.unwrap().len(), 2);
+            let stream = Stream::new(refilled.archive(), 1, MASTER_STREAM);
+            assert_eq!(stream.list_names(1).await.unwrap().len(), 2);
         }
     }
 }

@@ -88,23 +88,14 @@ fn missing_and_damaged_objects_are_refilled_also_after_a_restart() {
         paths
             .iter()
             .for_each(|path| ArchiveDirectory::flip_bit(path));
-        let damaged_contents = paths.each_ref().map(|path| fs::read(path).unwrap());
         assert_refill(cluster, &directory, &archiver, height).await;
-        let objects = directory.create_backup();
-        for damaged in &damaged_contents[1..] {
-            assert_eq!(
-                objects.iter().filter(|(_, bytes)| bytes == damaged).count(),
-                1
-            );
-        }
+        assert_eq!(directory.list_objects("damaged/").len(), 3);
 
         // The marker stays, and claims blocks that are gone.
-        for path in &paths[1..] {
-            // A refill may have another name, with the same first height.
-            let prefix = path.with_file_name(&path.file_name().unwrap().to_str().unwrap()[..12]);
-            let copies = directory.list_objects(prefix.to_str().unwrap());
-            copies.iter().try_for_each(fs::remove_file).unwrap();
-        }
+        let copies = directory.list_objects("/unique/");
+        (paths[1..].iter().chain(&copies))
+            .try_for_each(fs::remove_file)
+            .unwrap();
         let archiver = directory.start_archiver(cluster, 0);
         assert_refill(cluster, &directory, &archiver, height).await;
     });
