@@ -9,6 +9,7 @@
 **Fix.** The file has a checksum. A damaged one counts as absent, so the members come from the log, and the file is written again. A file of 0.5.0 has
 no checksum until the members next change.
 
-**Cost.** Release 0.5.0 cannot read the new file, so change no members during the rolling restart.
+**Cost.** None. The checksum was first a field, which 0.5.0 refuses. It is now a last line of spaces and tabs, which every JSON parser skips.
+A second file would not be replaced atomically, and 0.5.0 would leave it outdated.
 
 **Test.** `flipped_bit_never_gives_other_members_or_an_error`.

@@ -65,10 +65,14 @@ impl Deployment {
         })
     }
 
+    /// The deployment's `members.json`.
+    pub fn get_members_file(&self) -> MembersFile {
+        MembersFile::new(&self.directory.join(TOPOLOGY_FILE), &self.genesis)
+    }
+
     /// Replaces `members.json`, unless it has an equal or a later membership.
     pub fn write_membership(&self, membership: &Membership) -> Result<()> {
-        MembersFile::new(&self.directory.join(TOPOLOGY_FILE), &self.genesis)
-            .write_membership(membership)
+        self.get_members_file().write_membership(membership)
     }
 
     /// The processes that run on `host`, without those that have left the chain.

@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 /// The file's name.
 pub const MEMBERS_FILE: &str = "members.json";
 const FORMAT_VERSION: u32 = 1;
+const CHECKSUM_BITS: usize = 64;
+const CHECKSUM_DIGITS: [char; 2] = [' ', '\t'];
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -22,25 +24,32 @@ struct Contents {
     format_version: u32,
     chain_id: Hash,
     membership: Membership,
-    /// Release 0.5.0 wrote none.
-    checksum: Option<Hash>,
 }
 
 impl Contents {
-    fn compute_checksum(&self) -> Result<Hash> {
-        let fields = (self.format_version, self.chain_id, &self.membership);
-        Ok(Hash::of(&serde_json::to_vec(&fields)?))
+    /// One line of spaces and tabs, because release 0.5.0 refuses a file with another field.
+    fn compute_checksum(&self) -> Result<String> {
+        let hash = Hash::of(&serde_json::to_vec(self)?);
+        let bits = (0..CHECKSUM_BITS).map(|index| hash.0[index / 8] >> (index % 8) & 1);
+        Ok(bits.map(|bit| CHECKSUM_DIGITS[usize::from(bit)]).collect())
     }
 
+    fn encode(&self) -> Result<String> {
+        let json = serde_json::to_string_pretty(self)?;
+        Ok(format!("{json}\n{}\n", self.compute_checksum()?))
+    }
+
+    /// Accepts a file without a checksum, as release 0.5.0 writes it.
     fn decode(bytes: &[u8]) -> Result<Self> {
         let text = str::from_utf8(bytes)?.trim_start_matches('\u{feff}');
         let contents: Self = serde_json::from_str(text)?;
         let expected = contents.compute_checksum()?;
+        let checksum = text.lines().rfind(|line| {
+            line.len() == CHECKSUM_BITS && line.trim_matches(CHECKSUM_DIGITS).is_empty()
+        });
         ensure!(
-            contents
-                .checksum
-                .is_none_or(|checksum| checksum == expected),
-            "checksum does not match the other fields"
+            checksum.is_none_or(|checksum| checksum == expected),
+            "the checksum does not match the fields"
         );
         Ok(contents)
     }
@@ -68,20 +77,35 @@ impl MembersFile {
         self.topology_file.with_file_name(MEMBERS_FILE)
     }
 
-    /// Returns the file's membership. A damaged file counts as absent, because its members would outrank those in the log.
-    pub fn read_membership(&self) -> Result<Option<Membership>> {
+    /// The outer error is that of reading the file, and the inner one is damage.
+    fn read_contents(&self) -> Result<Option<Result<Contents>>> {
         let path = self.get_path();
         if !path.exists() {
             return Ok(None);
         }
         let bytes = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let log_damage = |error: &anyhow::Error| tracing::warn!(path = %path.display(), %error, "ignored a damaged file");
-        let Ok(Contents {
+        let contents = Contents::decode(&bytes);
+        Ok(Some(
+            contents.with_context(|| format!("{} is damaged", path.display())),
+        ))
+    }
+
+    /// Fails if the file is damaged.
+    pub fn check_integrity(&self) -> Result<()> {
+        self.read_contents()?.transpose().map(drop)
+    }
+
+    /// Returns the file's membership. A damaged file counts as absent, because its members would outrank those in the log.
+    pub fn read_membership(&self) -> Result<Option<Membership>> {
+        let path = self.get_path();
+        let log_damage = |error: &anyhow::Error| {
+            tracing::warn!(error = format!("{error:#}"), "ignored a damaged file")
+        };
+        let Some(Contents {
             format_version,
             chain_id,
             membership,
-            ..
-        }) = Contents::decode(&bytes).inspect_err(log_damage)
+        }) = (self.read_contents()?).and_then(|contents| contents.inspect_err(log_damage).ok())
         else {
             return Ok(None);
         };
@@ -111,15 +135,13 @@ impl MembersFile {
         if !membership.supersedes(stored.as_ref().unwrap_or(&self.genesis_membership)) {
             return Ok(());
         }
-        let mut contents = Contents {
+        let contents = Contents {
             format_version: FORMAT_VERSION,
             chain_id: self.chain_id,
             membership: membership.clone(),
-            checksum: None,
         };
-        contents.checksum = Some(contents.compute_checksum()?);
-        let (path, text) = (self.get_path(), serde_json::to_string_pretty(&contents)?);
-        rubicon_api::write_atomically(&path, |writer| writeln!(writer, "{text}"))
+        let (path, text) = (self.get_path(), contents.encode()?);
+        rubicon_api::write_atomically(&path, |writer| write!(writer, "{text}"))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -142,6 +164,8 @@ impl MembersFile {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use rubicon_types::EpochConfig;
 
     use super::*;
@@ -167,15 +191,17 @@ mod tests {
             bytes[offset] ^= 1 << (offset % 8);
             fs::write(file.get_path(), bytes).unwrap();
             let actual = file.read_membership().unwrap();
+            assert_eq!(file.check_integrity().is_ok(), actual.is_some());
             assert!(
                 actual.is_none_or(|actual| actual == expected),
                 "offset {offset}"
             );
         }
 
-        // Release 0.5.0 wrote no checksum.
-        let mut contents: serde_json::Map<_, _> = serde_json::from_slice(&original).unwrap();
-        contents.remove("checksum");
+        // Release 0.5.0 reads exactly these fields, and writes no checksum.
+        let contents: serde_json::Map<_, _> = serde_json::from_slice(&original).unwrap();
+        let names = BTreeSet::from_iter(contents.keys().map(String::as_str));
+        assert_eq!(names, ["chain_id", "format_version", "membership"].into());
         for bytes in [original, serde_json::to_vec(&contents).unwrap()] {
             fs::write(file.get_path(), bytes).unwrap();
             assert_eq!(file.read_membership().unwrap().as_ref(), Some(&expected));

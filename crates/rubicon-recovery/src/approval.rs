@@ -17,6 +17,7 @@ use crate::{
     assembly::Assembly,
     branch::Branch,
     loss::DroppedHistory,
+    plan::check_known_members,
     sources::{check_stopped, list_local_replicas},
     survey::list_branches,
 };
@@ -69,13 +70,15 @@ fn get_signed_start_path(deployment: &Deployment, epoch: u32) -> PathBuf {
     (deployment.directory.join(APPROVALS_DIRECTORY)).join(format!("epoch-{epoch}-start.json"))
 }
 
-/// The nonce of the start of `epoch` that a key has signed on this machine.
-pub(crate) fn read_signed_nonce(deployment: &Deployment, epoch: u32) -> Result<Option<u128>> {
-    let path = get_signed_start_path(deployment, epoch);
-    match path.exists() {
-        true => Ok(files::read_json::<EpochStart>(&path)?.get_nonce()),
-        false => Ok(None),
+/// Gives `start` the nonce of an interrupted `resume`, or records its nonce for the next one.
+pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Result<()> {
+    let path = get_signed_start_path(deployment, start.config.epoch);
+    if path.exists()
+        && let Some(nonce) = files::read_json::<EpochStart>(&path)?.get_nonce()
+    {
+        start.set_nonce(nonce);
     }
+    files::write_json(&path, start)
 }
 
 /// Reads `key_files` or, if there are none, the validator keys of `deployment` on this machine.
@@ -128,11 +131,7 @@ impl Plan {
         let review = self
             .review_loss(application, &state, options, drops_final_blocks)
             .await?;
-        // A repeated `resume` must propose the same start, because a key signs only one.
-        let path = get_signed_start_path(&self.deployment, self.start.config.epoch);
-        if !path.exists() {
-            files::write_json(&path, &self.start)?;
-        }
+        check_known_members(&self.deployment, &self.previous)?;
         keys.iter().try_for_each(|key| self.write_approval(key))?;
         Ok(review)
     }

@@ -17,8 +17,8 @@ use rubicon_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Choice, Recoverable, Survey, approval::read_signed_nonce, assembly::Assembly,
-    sources::check_stopped, survey::Candidate,
+    Choice, Recoverable, Survey, approval::reuse_nonce, assembly::Assembly, sources::check_stopped,
+    survey::Candidate,
 };
 
 const FORMAT_VERSION: u32 = 1;
@@ -67,13 +67,7 @@ impl Plan {
             finality.add_epoch_end(&block)?;
         }
         let previous = finality.latest_epoch();
-        let known_epoch = (deployment.topology.get_membership()).map_or(0, |known| known.epoch);
-        ensure!(
-            known_epoch <= previous.number(),
-            "members.json shows epoch {known_epoch}, but the sources end in epoch {}, so later final blocks exist; add newer sources. \
-             If they are lost, delete members.json and checkpoint.json on every host, and each indexer's data",
-            previous.number()
-        );
+        check_known_members(deployment, previous)?;
         let store_directory = directory.join(STORE_DIRECTORY);
         files::remove_directory(&store_directory)?;
         let disk = FileDisk::open(&store_directory)?;
@@ -114,11 +108,10 @@ impl Plan {
             .write_payments(candidate.branch.sources, directory)
             .await?;
         let mut start = create_start(previous, candidate);
-        let create_nonce =
-            || u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64());
-        start.set_nonce(
-            read_signed_nonce(deployment, start.config.epoch)?.unwrap_or_else(create_nonce),
-        );
+        start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
+        if choice.reuses_nonce {
+            reuse_nonce(deployment, &mut start)?;
+        }
         Self::write_start(deployment, directory, start, finality)
     }
 
@@ -188,6 +181,21 @@ impl Plan {
     pub(crate) fn get_store_directory(&self) -> PathBuf {
         self.directory.join(STORE_DIRECTORY)
     }
+}
+
+/// Fails unless `members.json` is absent, or shows no epoch after `previous`.
+pub(crate) fn check_known_members(deployment: &Deployment, previous: &Epoch) -> Result<()> {
+    deployment.get_members_file().check_integrity().context(
+        "members.json may show later final blocks; replace it with another host's, or delete it if none has one",
+    )?;
+    let known_epoch = (deployment.topology.get_membership()).map_or(0, |known| known.epoch);
+    ensure!(
+        known_epoch <= previous.number(),
+        "members.json shows epoch {known_epoch}, but the sources end in epoch {}, so later final blocks exist; add newer sources. \
+         If they are lost, delete members.json and checkpoint.json on every host, and each indexer's data",
+        previous.number()
+    );
+    Ok(())
 }
 
 /// The unverified summaries in `store_directory`, if it belongs to a plan that has them.

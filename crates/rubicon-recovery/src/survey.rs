@@ -87,6 +87,8 @@ pub struct Choice {
     pub branch: Option<Hash>,
     /// Consents to dropping final blocks.
     pub drops_final_blocks: bool,
+    /// Repeats the start of an interrupted `resume`, because a key signs only one per epoch.
+    pub reuses_nonce: bool,
 }
 
 /// A branch with the newest state from which it can continue.

@@ -167,6 +167,7 @@ async fn propose_plan(
     let choice = Choice {
         branch: *branch,
         drops_final_blocks: review.drop_final_blocks,
+        reuses_nonce: directory.is_none(),
     };
     let default_directory = deployment
         .directory

@@ -121,3 +121,25 @@ fn fork_beyond_the_end_of_its_epoch_is_listed() {
     ));
     assert_eq!(list_dropped_amounts(&chain, "plan"), [500]);
 }
+
+#[test]
+fn new_proposal_never_repeats_the_id_of_an_approved_plan() {
+    let (chain, ..) = start_chain(26);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover propose --plan first");
+    chain.run_command("recover approve --plan first");
+    chain.run_command("recover propose --plan second");
+    chain.assert_refusal("recover approve --plan second", "approved another start");
+    chain.assert_refusal("recover resume", "approved another start");
+}
+
+#[test]
+fn damaged_members_file_stops_a_recovery() {
+    let (chain, ..) = start_chain(27);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover propose --plan plan");
+    fs::write(chain.get_path("members.json"), r#"{"lembership": 2}"#).unwrap();
+    for step in ["propose --plan other", "approve --plan plan", "resume"] {
+        chain.assert_refusal(&format!("recover {step}"), "members.json is damaged");
+    }
+}

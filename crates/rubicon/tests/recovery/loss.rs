@@ -144,4 +144,6 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
     );
     fs::write(&list_path, list).unwrap();
     assert!(!chain.run_command(approve).contains("UNCONFIRMED"));
+    // A key approves only one plan, so this one is abandoned.
+    fs::remove_dir_all(chain.get_path("approvals")).unwrap();
 }
