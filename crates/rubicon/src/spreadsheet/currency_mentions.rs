@@ -55,7 +55,7 @@ pub fn list_currency_mentions<'a>(
         let cells = (records.iter())
             .map(|record| (record.number, record.get_cell(index)))
             .filter(|(_, cell)| !cell.is_empty());
-        let name = name.to_lowercase();
+        let name = name.to_lowercase().replace("concurrency", "");
         let is_named = CURRENCY_NAME_PARTS.iter().any(|part| name.contains(part));
         let has_chain_code = cells.clone().any(|(_, cell)| is_chain_code(cell));
         let has_only_currencies = cells.clone().all(|(_, cell)| is_currency_cell(cell));

@@ -263,6 +263,10 @@ fn declared_unit_applies_to_plain_amounts() {
             [150_000, 200],
         ),
         ("to,Amount (EUR)\n@,1500\n@,20.50 EUR", [150_000, 2050]),
+        (
+            "Incentives\nto,amount (EUR),concurrency\n@,1500,high\n@,20,low",
+            [150_000, 2000],
+        ),
         ("to,amount_eur,ccy\n@,1500,EUR\n@,20,", [150_000, 2000]),
         (
             "to,amount in cents,currency\n@,1500,EUR\n@,20,EUR",
@@ -309,6 +313,14 @@ fn foreign_mixed_or_implied_unit_is_refused() {
             "because row 2 has \"1500.50 EUR\"",
         ),
         ("All amounts in EUR\nto,amount\n@,20", "row 1 names EUR"),
+        (
+            "All amounts in cents\nto,amount (EUR)\n@,20",
+            "row 1 names cents",
+        ),
+        (
+            "In Minor Units\nto,amount,currency\n@,20.00,EUR",
+            "row 1 names minor units",
+        ),
         ("Payroll (€)\nto,amount\n@,20", "row 1 names €"),
         ("to,amount,unit\n@,20,usd\n@,5,JPY", "row 2 names usd"),
         ("to,amount,\n@,20,Ada\n@,5,Eur", "row 3 names Eur"),

@@ -29,6 +29,12 @@ const CURRENCY_WORDS: [&str; 11] = [
     "waluta",
 ];
 
+const SUBUNITS: [(&str, HeaderUnit); 3] = [
+    ("smallest units", HeaderUnit::Smallest),
+    ("minor units", HeaderUnit::Minor),
+    ("cents", HeaderUnit::Cents),
+];
+
 /// The file's only ambiguity is that it names no unit.
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -58,13 +64,11 @@ pub fn split_header_unit<'a>(cell: &'a str, name: &str) -> Option<(&'a str, Head
     let words = (suffix.split(is_separator))
         .filter(|word| !word.is_empty() && !word.eq_ignore_ascii_case("in"));
     let unit = Vec::from_iter(words).join(" ");
-    let unit = match &*unit.to_lowercase() {
-        "smallest units" => HeaderUnit::Smallest,
-        "minor units" => HeaderUnit::Minor,
-        "cents" => HeaderUnit::Cents,
-        _ => HeaderUnit::Currency(unit),
-    };
-    Some((prefix, unit))
+    let subunit = (SUBUNITS.into_iter()).find(|(name, _)| name.eq_ignore_ascii_case(&unit));
+    Some((
+        prefix,
+        subunit.map_or(HeaderUnit::Currency(unit), |(_, unit)| unit),
+    ))
 }
 
 /// Whether the column with the name `cell` holds each row's currency.
@@ -129,6 +133,13 @@ pub fn check_units(
             );
         }
         check_subunit(columns, currency)?;
+        let is_in_currency_units = match &columns.header_unit {
+            Some(unit) => matches!(unit, HeaderUnit::Currency(_)),
+            None => !columns.currencies.is_empty(),
+        };
+        if is_in_currency_units && plain.is_some() && currency.decimals > 0 {
+            check_titles(&headings[..headings.len().saturating_sub(1)], currency)?;
+        }
     }
     let (None, Some(plain)) = (&columns.header_unit, plain) else {
         return Ok(());
@@ -163,6 +174,23 @@ pub fn check_units(
         return Ok(());
     };
     bail!(describe_error(&cause))
+}
+
+/// Fails if one of `titles` names a subunit, in a file whose columns declare units of `currency`.
+fn check_titles(titles: &[Record], currency: &Currency) -> Result<()> {
+    for title in titles {
+        let text =
+            (title.text.to_lowercase()).replace(|character: char| !character.is_alphabetic(), " ");
+        for (name, _) in SUBUNITS {
+            ensure!(
+                !format!(" {text} ").contains(&format!(" {name} ")),
+                "row {} names {name}, but the columns say that the amounts are in {}. Correct one of them",
+                title.number,
+                currency.code
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Fails if the header names a subunit of `currency` that is not the chain's smallest unit.
