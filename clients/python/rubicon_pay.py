@@ -1,5 +1,6 @@
 """A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
 
+import contextlib
 import functools
 import json
 import math
@@ -46,6 +47,7 @@ MAX_PREPARED_EXPIRIES = 4096
 DEFAULT_MAX_FEE_FACTOR = 2
 # Bech32m in Python costs more than the signature.
 ADDRESS_CACHE_SIZE = 1024
+NO_RESPONSE_MESSAGE = "no response has arrived"
 FIELD_PRIME = 2**255 - 19
 CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME)
 
@@ -96,6 +98,28 @@ def _read_answer(url: str, open_response: Callable[[], IO[bytes]]) -> JsonObject
     return _check_answer(url, answer, is_success=is_success)
 
 
+def _create_unknown_result(body: JsonObject, message: str) -> JsonObject:
+    result = {"id": body["id"], "status": "unknown", "is_debited": None, "signed_payment": body}
+    return result | {"message": message, "retry_after_ms": ERROR_RETRY_DELAY_MS}
+
+
+@contextlib.contextmanager
+def _attach_results(results: list[JsonObject]) -> Iterator[None]:
+    """Add `results` to an exception, such as KeyboardInterrupt, if one is of a signed payment."""
+    try:
+        yield
+    except BaseException as error:
+        lines = [
+            f"\n  {index}: {result['status']} {result['id']}"
+            for index, result in enumerate(results)
+            if "id" in result
+        ]
+        if lines:
+            vars(error)["payment_results"] = results
+            error.add_note(f"These payments may be paid; see payment_results:{''.join(lines)}")
+        raise
+
+
 def _read_result(
     body: JsonObject, previous: JsonObject, read_answer: Callable[[], JsonObject]
 ) -> JsonObject:
@@ -105,8 +129,7 @@ def _read_result(
         if not _is_payment_result(result):
             raise ApiError(f"the response is {result}; expected a payment's result")
     except ApiError as error:
-        result = {"id": body["id"], "status": "unknown", "is_debited": None}
-        result |= {"message": str(error), "retry_after_ms": ERROR_RETRY_DELAY_MS}
+        result = _create_unknown_result(body, str(error))
     if result["is_debited"] is not None:
         return result
     return previous if previous.get("is_debited") else result | {"signed_payment": body}
@@ -515,7 +538,12 @@ class _BatchPayer:
         self._deadline = time.monotonic() + SUBMIT_TIMEOUT_S
 
     def pay_actions(self) -> list[JsonObject]:
-        """Return one result per action. Raise only if nothing was sent."""
+        """Return one result per action."""
+        with _attach_results(self._results):
+            self._submit_actions()
+        return self._results
+
+    def _submit_actions(self) -> None:
         while self._unsigned or self._pending or self._resends:
             now = time.monotonic()
             has_capacity = len(self._pending) + len(self._resends) < MAX_OPEN_CONNECTIONS
@@ -532,7 +560,6 @@ class _BatchPayer:
                 time.sleep(next_time - now)
             else:
                 break
-        return self._results
 
     def _sign_next_action(self) -> None:
         max_age_s = MAX_BATCH_STATE_AGE_S if self._pending else 0
@@ -546,7 +573,8 @@ class _BatchPayer:
             self._delay_signing()
             return
         index = self._unsigned.popleft()
-        self._bodies[index] = self._sign_payment(payment)
+        self._bodies[index] = body = self._sign_payment(payment)
+        self._results[index] = _create_unknown_result(body, NO_RESPONSE_MESSAGE)
         self._start_submission(index)
         order.sent.set()
 
@@ -684,7 +712,8 @@ class Client:
         Threads may call this concurrently for one account. A superseded payment is signed again.
         `max_fee` is the highest total fee; by default, twice the current one.
         Nothing is signed after 60 s, and a signed payment has the timeout of `submit_payment`.
-        An exception means that nothing was paid or can be.
+        An exception without `payment_results` means that nothing was paid or can be. One with that
+        list, such as a KeyboardInterrupt, has interrupted the payment in it.
         """
         return self.send_action(get_address(key), [key], [(to, amount)], reference, max_fee)
 
@@ -693,8 +722,8 @@ class Client:
     ) -> list[JsonObject]:
         """Like `send_payment` for each (address, amount) pair, concurrently but without threads.
 
-        Return the results in the same order. An exception means that nothing was sent. The call
-        ends after 60 s without a paid pair; a pair that was never signed has the status `unsent`.
+        Return the results in the same order, which are also an exception's `payment_results`. The
+        call ends after 60 s without a paid pair; a pair that was never signed is `unsent`.
         It connects directly, whatever the proxy settings.
         """
         # An invalid pair must fail the call before any payment is sent.
@@ -720,15 +749,18 @@ class Client:
         _check_action(action)
         allocator = self._get_allocator(account)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
-        while True:
-            payment, order = allocator.allocate_payment(action, reference, max_fee, deadline)
-            try:
-                body = self._sign_payment(payment, account, keys)
-                result = self._submit_in_order(body, SUBMIT_TIMEOUT_S, order)
-            finally:
-                order.sent.set()
-            if result["status"] != "superseded" or time.monotonic() > deadline:
-                return result
+        results: list[JsonObject] = []
+        with _attach_results(results):
+            while True:
+                payment, order = allocator.allocate_payment(action, reference, max_fee, deadline)
+                try:
+                    body = self._sign_payment(payment, account, keys)
+                    results[:] = [_create_unknown_result(body, NO_RESPONSE_MESSAGE)]
+                    results[0] = self._submit_in_order(body, SUBMIT_TIMEOUT_S, order)
+                finally:
+                    order.sent.set()
+                if results[0]["status"] != "superseded" or time.monotonic() > deadline:
+                    return results[0]
 
     def collect_fees(self, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
         """Move every shard's fees to the chain's fee account, by a payment from `account`."""

@@ -1,7 +1,9 @@
 """Every payment that was sent has a result, and calls end in time, whatever the gateway does."""
 
 import contextlib
+import functools
 import json
+import signal
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -93,6 +95,41 @@ def test_each_pair_has_a_result_after_the_gateway_stops(
         ("unsent", False),
     ]
     assert [results[0]["id"], results[1]["signed_payment"]["id"]] == list(gateway.paid_amounts)
+
+
+@pytest.mark.parametrize("is_batch", [False, True])
+def test_interruption_carries_the_sent_payments(
+    gateway: MockGateway, monkeypatch: pytest.MonkeyPatch, *, is_batch: bool
+) -> None:
+    is_interrupted = threading.Event()
+
+    def settle_and_interrupt(body: JsonObject) -> Response:
+        response = gateway.settle_payment(body)
+        if body["sequence"] == int(is_batch):
+            signal.pthread_kill(threading.main_thread().ident or 0, signal.SIGUSR1)
+            is_interrupted.wait(60)
+        return response
+
+    monkeypatch.setattr(rubicon_pay, "MAX_OPEN_CONNECTIONS", 1)
+    gateway.answer_payment = settle_and_interrupt
+    client = gateway.create_client()
+    send = (
+        functools.partial(client.send_payments, KEY, [(ADDRESS, 1)] * 3)
+        if is_batch
+        else functools.partial(client.send_payment, KEY, ADDRESS, 1)
+    )
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt) as raised:
+        send()
+    signal.signal(signal.SIGUSR1, previous_handler)
+    is_interrupted.set()
+
+    results = vars(raised.value)["payment_results"]
+    expected = ["settled", "unknown", "unsent"] if is_batch else ["unknown"]
+    assert [result["status"] for result in results] == expected
+    assert [result["id"] for result in results if "id" in result] == list(gateway.paid_amounts)
+    assert results[int(is_batch)]["signed_payment"]["id"] == results[int(is_batch)]["id"]
+    assert all(payment_id in raised.value.__notes__[0] for payment_id in gateway.paid_amounts)
 
 
 def test_refused_connections_give_results(
