@@ -260,3 +260,22 @@ fn verification_and_dry_run_refuse_another_chain() {
         );
     }
 }
+
+#[test]
+fn offline_signature_limits_the_fee() {
+    let directory = TempDir::new().unwrap();
+    run_command(directory.path(), "keygen --output payer.key");
+    let sign = format!(
+        "sign --from payer.key --to {} --amount 5 --sequence 0 --expires-at-ms 1 --chain-id {}",
+        common::create_address(0),
+        Hash::ZERO
+    );
+    let get_max_fee = |flag: &str| {
+        parse_json(&run_command(directory.path(), &format!("{sign} {flag}")))["max_fee"].take()
+    };
+    assert_eq!(get_max_fee("--max-fee 3"), "3");
+    assert!(get_max_fee("--max-fee unlimited").is_null());
+    let output = create_command(directory.path(), &sign).output().unwrap();
+    assert!(!output.status.success() && output.stdout.is_empty());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("add --max-fee"));
+}

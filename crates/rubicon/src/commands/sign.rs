@@ -1,6 +1,6 @@
 //! `rubicon sign`: prints a signed payment without sending it.
 
-use anstream::eprintln;
+use anyhow::ensure;
 use rubicon_client::json::PaymentJson;
 use rubicon_ledger::{Action, PaymentContent, Recipient};
 use rubicon_types::{Address, Hash};
@@ -28,7 +28,7 @@ pub struct Arguments {
     /// Also accept a sequence number above the sender's next
     #[arg(long)]
     allow_gaps: bool,
-    /// The highest fee [default: twice the fee in force; with --chain-id, no limit]
+    /// The highest fee, or `unlimited`. --chain-id signs offline, and so requires it [default: twice the fee in force]
     #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<String>,
     /// Up to 64 bytes of text for both statements
@@ -41,13 +41,14 @@ pub struct Arguments {
 /// Prints the body for `POST /v1/payments`.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let signer = arguments.key.read_signer()?;
+    let max_fee = (arguments.max_fee.as_deref()).filter(|text| *text != "unlimited");
     let mut content = PaymentContent {
         sender: signer.address(),
         sequence: arguments.sequence,
         allow_gaps: arguments.allow_gaps,
         uses_key_sequence: false,
         nonce: None,
-        max_fee: parse_max_fee(arguments.max_fee.as_deref(), &arguments.api)?,
+        max_fee: parse_max_fee(max_fee, &arguments.api)?,
         expires_at_ms: arguments.expires_at_ms,
         reference: arguments.reference.unwrap_or_default().into_bytes(),
         action: Action::Transfers(vec![Recipient {
@@ -64,16 +65,17 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     };
     match &arguments.api.chain_id {
         Some(chain_id) => {
-            if content.max_fee.is_none() {
-                eprintln!("warning: without --max-fee, the payment executes at any fee");
-            }
+            ensure!(
+                arguments.max_fee.is_some(),
+                "with --chain-id, the payment is signed offline and the fee in force is unknown; add --max-fee AMOUNT, or --max-fee unlimited"
+            );
             print_signed(chain_id, &content)
         }
         None => arguments.api.run_command(async |client| {
-            let config = client.fetch_config().await?;
-            content.max_fee = content
-                .max_fee
-                .or(content.action.compute_default_max_fee(&config));
+            if arguments.max_fee.is_none() {
+                let config = client.fetch_config().await?;
+                content.max_fee = content.action.compute_default_max_fee(&config);
+            }
             print_signed(client.chain_id(), &content)
         }),
     }
