@@ -11,5 +11,7 @@
 
 **Test.** `address_that_is_no_public_key_is_refused` in crates/rubicon/tests/unworkable_input.rs, which failed before the fix. Python has a test of the same name.
 
-**Still open.** The chain credits such an address if another signer names it. Bouncing the credit needs a new protocol version, and a decompression
-per new account. Half of all hashes are points, which no check can tell from keys.
+**Second fix.** From protocol version 4 on, a credit that would open an account for such an address bounces, whoever signed it.
+`credit_to_an_address_that_is_no_public_key_bounces_from_version_4` failed before that. It costs one decompression per credit to a new address.
+
+**What remains.** A chain in version 3 keeps its rule. Half of all hashes are points, which no check can tell from keys.

@@ -2,7 +2,7 @@
 
 use std::{collections::hash_map::Entry, sync::LazyLock};
 
-use curve25519_dalek::constants::EIGHT_TORSION;
+use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use foldhash::HashMap;
 use rubicon_ledger::{
     Action, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome, SignedPayment,
@@ -437,8 +437,11 @@ impl Ledger {
         let is_unsafe = self.protocol_version >= 2 && has_small_order(&receiver);
         let is_too_small = u128::from(transfer.amount) < self.opening_amount
             && !self.accounts.contains_key(&receiver);
+        let is_no_key = self.protocol_version >= 4
+            && !self.accounts.contains_key(&receiver)
+            && CompressedEdwardsY(receiver.0).decompress().is_none();
         if transfer.kind == TransferKind::Credit
-            && (is_fee_pool || rule.is_closed || is_unsafe || is_too_small)
+            && (is_fee_pool || rule.is_closed || is_unsafe || is_too_small || is_no_key)
         {
             self.emitted.push((
                 transfer.sender,

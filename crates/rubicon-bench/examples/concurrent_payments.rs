@@ -26,7 +26,10 @@ async fn main() -> Result<()> {
     let arguments = Arguments::parse();
     let client = Client::connect(&arguments.api).await?;
     let key = read_key_file(&arguments.key_file)?;
-    let (recipient, start) = (Address(Hash::of(b"recipient").0), Instant::now());
+    let (recipient, start) = (
+        rubicon_ledger::find_public_key(Address(Hash::of(b"recipient").0)),
+        Instant::now(),
+    );
     let payments = (0..arguments.payment_count).map(|_| client.pay(&key, recipient, 3));
     for sent in try_join_all(payments).await? {
         let status = sent.result.status();

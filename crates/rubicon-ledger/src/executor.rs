@@ -265,6 +265,8 @@ impl Payments {
                 !self
                     .opening_rule
                     .can_open_account(slot.parent_account_count(), amount)
+                    || (self.protocol_version >= 4
+                        && !crate::public_keys::is_curve_point(&slot.address()))
             })
     }
 

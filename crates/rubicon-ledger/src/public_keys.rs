@@ -1,5 +1,5 @@
-//! Finds addresses for which no signature can verify. A client checks them before it signs; the
-//! chain accepts them.
+//! Finds addresses for which no signature can verify. A client checks them before it signs, and
+//! from protocol version 4 on the chain opens no account for one.
 
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rubicon_types::{Address, ShardId};
@@ -11,10 +11,13 @@ use crate::{Action, fee_pool::is_fee_pool};
 #[error("address {0} is no public key, so nobody could ever sign for it")]
 pub struct InvalidPublicKey(pub Address);
 
+pub(crate) fn is_curve_point(address: &Address) -> bool {
+    CompressedEdwardsY(address.0).decompress().is_some()
+}
+
 /// Fails unless `address` is a public key or a fee pool.
 pub fn check_public_key(address: &Address) -> Result<(), InvalidPublicKey> {
-    let is_valid = is_fee_pool(address, ShardId(address.0[0]))
-        || CompressedEdwardsY(address.0).decompress().is_some();
+    let is_valid = is_fee_pool(address, ShardId(address.0[0])) || is_curve_point(address);
     is_valid.then_some(()).ok_or(InvalidPublicKey(*address))
 }
 

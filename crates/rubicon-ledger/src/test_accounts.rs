@@ -17,6 +17,15 @@ use crate::PAYMENT_NAMESPACE;
 /// The number of points that share one field inversion.
 const BATCH_LENGTH: usize = 256;
 
+/// Changes `address` until it is a point of the curve, so that a credit can open its account. It keeps
+/// its shard and its absence bucket. Nobody has its key.
+pub fn find_public_key(mut address: Address) -> Address {
+    while !crate::public_keys::is_curve_point(&address) {
+        address.0[16] = address.0[16].wrapping_add(1);
+    }
+    address
+}
+
 /// Derives the accounts of one seed. Account `index` has the secret scalar `base + index`.
 #[derive(Clone, Debug)]
 pub struct TestAccounts {

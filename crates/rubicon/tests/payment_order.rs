@@ -48,6 +48,7 @@ impl Payer {
         for &transfer_count in transfer_counts {
             let mut address: Address = create_address(0);
             address.0[0] = (transfer_count != MAX_TRANSFERS).into();
+            let address = rubicon_ledger::find_public_key(address);
             self.sequence += 10;
             let content = PaymentContent {
                 sender: self.key.address(),

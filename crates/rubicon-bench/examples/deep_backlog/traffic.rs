@@ -134,6 +134,7 @@ impl Traffic {
             let mut address = Address(Hash::of(&index.to_le_bytes()).0);
             // With a shard count that divides 256, the first byte selects the shard.
             address.0[0] = 0;
+            let address = rubicon_ledger::find_public_key(address);
             Recipient { address, amount: 1 }
         };
         let content = PaymentContent {

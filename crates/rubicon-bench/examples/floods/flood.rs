@@ -329,8 +329,11 @@ impl Worker {
             } else {
                 0
             };
-            let recipients = (0..TRANSFERS_PER_PAYMENT)
-                .map(|index| Address(Hash::of_value("flood", &(recipient_seed, index)).0));
+            let recipients = (0..TRANSFERS_PER_PAYMENT).map(|index| {
+                rubicon_ledger::find_public_key(Address(
+                    Hash::of_value("flood", &(recipient_seed, index)).0,
+                ))
+            });
             let payment = worker.chain.sign_payment(
                 sequence as usize % FLOOD_ACCOUNT_COUNT,
                 sequence,

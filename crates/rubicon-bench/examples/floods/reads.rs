@@ -43,7 +43,7 @@ pub struct History(Vec<(SignedPayment, PaymentResult)>);
 fn create_recipient(index: u64) -> Address {
     let mut address = Hash::of_value("flood", &index).0;
     address[..10].fill(0);
-    Address(address)
+    rubicon_ledger::find_public_key(Address(address))
 }
 
 /// Fills several blocks with payouts, which also fill one bucket and one statement.

@@ -125,7 +125,7 @@ impl ReceiverSampler {
             }
             Self::OneOf(accounts) => draw_uniform(accounts, random),
             Self::OneShard(shard) => draw_uniform(&population.ordinary[shard.index()], random),
-            Self::Fresh => return Address(random.random()),
+            Self::Fresh => return rubicon_ledger::find_public_key(Address(random.random())),
         };
         account.address
     }

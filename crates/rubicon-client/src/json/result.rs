@@ -143,7 +143,7 @@ fn describe_status(result: &PaymentResult) -> &'static str {
         }
         PaymentStatus::Settled => "the payment is final, and its transfers, if any, have arrived",
         PaymentStatus::Bounced => {
-            "a recipient's account is closed, or the amount is too small to open it; that amount returns to the sender"
+            "a recipient's account is closed, its address is no public key, or the amount is too small to open it; that amount returns to the sender"
         }
         PaymentStatus::Failed => "executed without moving the amounts",
         PaymentStatus::Expired => "expires_at_ms passed before the payment was executed",

@@ -56,7 +56,7 @@ impl Traffic {
         Recipient {
             address: match self.shard_count {
                 1 => self.draw_account(0.99),
-                _ => Address(self.random.random()),
+                _ => rubicon_ledger::find_public_key(Address(self.random.random())),
             },
             amount: self.random.random_range(1..=1_000_000),
         }

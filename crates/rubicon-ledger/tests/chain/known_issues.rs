@@ -1,11 +1,9 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_ledger::{
-    Outcome, PaymentContent, Verdict, check_public_key, decide_payment, verify_trace,
-};
+use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment, verify_trace};
 use rubicon_types::{Hash, Limits, v1};
 
-use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, seal};
+use crate::harness::{Chain, EXECUTOR, create_transfers, seal};
 
 /// Whether the trace of a block in `epoch` verifies after the amount of its credit is altered.
 fn accepts_altered_credit(epoch: u32) -> bool {
@@ -92,23 +90,5 @@ fn account_that_version_1_left_at_the_last_sequence_can_pay() {
         chain.run_tick()[0].outcomes[..],
         [u8::from(Outcome::Executed)],
         "an account with next_sequence 2^64 - 1 cannot pay"
-    );
-}
-
-/// suspected-8: only clients check that a recipient is a point of the curve.
-#[test]
-#[should_panic(expected = "a credit opened an account for which nobody can sign")]
-fn credit_to_an_address_that_is_no_public_key_bounces() {
-    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
-    chain.set_epoch(2);
-    let recipient = (1000..)
-        .find(|index| check_public_key(&get_address(*index)).is_err())
-        .unwrap();
-    chain.submit(0, create_transfers([(recipient, 5)]));
-    chain.drain();
-    assert_eq!(
-        chain.get_account(recipient),
-        None,
-        "a credit opened an account for which nobody can sign"
     );
 }

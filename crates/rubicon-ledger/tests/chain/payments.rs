@@ -287,3 +287,24 @@ fn execution_rounds_chain_the_digest() {
     let expected = run_rounds(run_rounds(Hash::ZERO, &payment_id.0), &credit.encode());
     assert_eq!(chain.get_account(0).unwrap().digest(), expected);
 }
+
+#[test]
+fn credit_to_an_address_that_is_no_public_key_bounces_from_version_4() {
+    let find_recipient = |is_key: bool| {
+        (1000..)
+            .find(|index| rubicon_ledger::check_public_key(&get_address(*index)).is_ok() == is_key)
+            .unwrap()
+    };
+    let (no_key, key) = (find_recipient(false), find_recipient(true));
+    for (epoch, expected_balance) in [(2, Some(5)), (3, None)] {
+        let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+        chain.set_epoch(epoch);
+        chain.submit(0, create_transfers([(no_key, 5), (key, 7)]));
+        chain.drain();
+        let get_balance = |index| chain.get_account(index).map(|account| account.balance);
+        assert_eq!(get_balance(no_key), expected_balance, "epoch {epoch}");
+        assert_eq!(get_balance(key), Some(7));
+        let debit = 2 * EXECUTOR.fee + 7 + expected_balance.unwrap_or(0);
+        assert_eq!(get_balance(0), Some(OPENING_BALANCE - debit));
+    }
+}

@@ -41,6 +41,7 @@ fn balance_of_a_woken_or_isolated_owner_is_current_or_unavailable() {
             let (owner, admission) = (cluster.get_owner(SOURCE), get_admission(cluster));
             let mut address = cluster.chain.get_address(SOURCE, 1);
             address.0[31] ^= 1;
+            let address = rubicon_ledger::find_public_key(address);
             assert_eq!(
                 read_balance(&admission, address, reader_height).await,
                 Ok(0)

@@ -44,7 +44,7 @@ fn accounts_turn_hot_and_cold_at_the_range_limit() {
 fn many_credits_create_one_account() {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         let shard_count = cluster.chain.parameters.shard_count;
-        let account = Address([7; 32]);
+        let account = rubicon_ledger::find_public_key(Address([7; 32]));
         cluster.wait_for_blocks(1, 10_000).await;
         let payments: Vec<_> = cluster
             .chain

@@ -180,7 +180,8 @@ fn snapshot_taken_mid_range_passes_through_a_second_node() {
 /// `SOURCE`'s owner, which bypasses the window. Returns once they are all credited.
 pub(crate) async fn execute_largest_payments(cluster: &Cluster, payment_count: usize) {
     let shard_count = cluster.chain.parameters.shard_count;
-    let addresses = (0u64..).map(|index| Address(Hash::of(&index.to_le_bytes()).0));
+    let addresses = (0u64..)
+        .map(|index| rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0)));
     let mut recipients = addresses
         .filter(|address| address.shard(shard_count) == DESTINATION)
         .map(|address| Recipient { address, amount: 1 });
@@ -259,7 +260,9 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
                 max_transfer_count: 100,
                 // A batch writes a repeated recipient only once, so few recipients would not fill the logs.
                 hot_accounts: (0..20_000u64)
-                    .map(|index| Address(Hash::of(&index.to_le_bytes()).0))
+                    .map(|index| {
+                        rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0))
+                    })
                     .collect(),
                 hot_percent: 100,
                 ..Traffic::default()

@@ -183,15 +183,7 @@ pub fn read_address(directory: &Path, account_index: u64) -> String {
 }
 
 pub fn create_address(index: u64) -> Address {
-    find_public_key(Address(Hash::of(&index.to_le_bytes()).0))
-}
-
-/// Changes `address` until it is a public key. It stays in its shard.
-pub fn find_public_key(mut address: Address) -> Address {
-    while rubicon_ledger::check_public_key(&address).is_err() {
-        address.0[16] = address.0[16].wrapping_add(1);
-    }
-    address
+    rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0))
 }
 
 pub fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {

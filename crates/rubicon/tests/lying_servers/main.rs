@@ -344,7 +344,7 @@ async fn create_scenarios<'a>(honest: &'a Client, directory: &Path) -> [Scenario
         Scenario {
             honest,
             key: SecretKey::from_seed(&[index as u8; 32]),
-            recipient: common::find_public_key(recipient),
+            recipient: rubicon_ledger::find_public_key(recipient),
         }
     });
     let addresses = scenarios

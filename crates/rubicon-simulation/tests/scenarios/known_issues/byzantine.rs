@@ -78,8 +78,8 @@ fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
         // The shard and the bucket depend only on an address's first 10 bytes.
         let mut addresses = (0u32..).map(|index| {
             let mut address = cluster.chain.get_address(SOURCE, 1);
-            address.0[16..20].copy_from_slice(&index.to_le_bytes());
-            address
+            address.0[20..24].copy_from_slice(&index.to_le_bytes());
+            rubicon_ledger::find_public_key(address)
         });
         for _ in 0..9 {
             let payment =
