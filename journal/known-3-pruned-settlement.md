@@ -12,6 +12,7 @@ a receipt fails with `OUT_OF_RANGE`. One server that is merely behind keeps the 
 
 **Cost.** Such a status no longer shows the debit. A statement does.
 
-**Open.** While a server that may have the proof is unreachable, a read is still `debited`, with the reason `unavailable`. A server without state cannot repeat what it cannot prove.
+**Unreachable servers.** While no server sent the proof or a current master state, a read was `debited` with the reason `unavailable`. It is now `unknown` with that reason, which claims nothing.
+Two tests had required the old answer.
 
-**Test.** `status_is_pruned_once_every_server_has_pruned_the_proof`.
+**Tests.** `status_is_pruned_once_every_server_has_pruned_the_proof` and `settled_payment_never_reads_debited`.

@@ -127,6 +127,13 @@ impl Client {
                 .await;
             // An epoch start that was learned meanwhile may have dropped the debit's block.
             if self.get_restart_epoch() == epoch {
+                // `DEBITED` would say that a credit is in flight, although the payment may have settled.
+                if result.reason() == Reason::Unavailable {
+                    return Ok(PaymentResult {
+                        shard: result.shard,
+                        ..Report::Unproved.to_result().with_id(payment.id())
+                    });
+                }
                 result.evidence = encode(&evidence).into();
                 return Ok(result.with_id(payment.id()));
             }

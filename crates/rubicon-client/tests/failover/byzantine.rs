@@ -285,7 +285,7 @@ async fn withheld_settlement_proof_is_not_reported_as_a_credit_in_flight() {
     let result = client.get_status(&locator).await.unwrap();
     assert_eq!(
         (result.status(), result.reason()),
-        (Debited, Reason::Unavailable)
+        (Unknown, Reason::Unavailable)
     );
 }
 
@@ -314,5 +314,50 @@ async fn receipt_is_debited_only_while_the_newest_state_shows_a_credit_in_flight
         check_withheld_proof(0),
         check_withheld_proof(LATER_MASTER_HEIGHT),
         check_withheld_state
+    );
+}
+
+/// After a later bounce in its shard, a settlement needs a proof, which no server sends here.
+#[tokio::test]
+async fn settled_payment_never_reads_debited() {
+    let (chain_info, collators) = start_collators();
+    let (payment, client) = (
+        create_transfers(0, 1),
+        Client::from_chain_info(chain_info).unwrap(),
+    );
+    for collator in &collators {
+        answer_statuses(collator, prove_outcome(&payment, Outcome::Executed));
+    }
+    let fetch_status = async |height, last_bounce_master_height| {
+        let mut state = create_state(height, 0, 0);
+        let header = &mut state.shards[0].header;
+        (header.epoch, header.last_bounce_master_height) = (1, last_bounce_master_height);
+        header.progress.executed_to = QueueKey::start_of(height);
+        let block = finalize_state(&state, &get_validator_key());
+        for collator in &collators {
+            collator
+                .summary
+                .send_replace(create_summary(state.clone(), &block));
+        }
+        let mut routing = client.watch_routing();
+        wait_for(routing.wait_for(|summary| {
+            summary
+                .as_ref()
+                .is_some_and(|summary| summary.shards[0].height == height)
+        }))
+        .await
+        .unwrap();
+        client
+            .get_status(&PaymentLocator::from_payment(&payment))
+            .await
+            .unwrap()
+            .status()
+    };
+    assert_eq!(fetch_status(LATER_MASTER_HEIGHT, 0).await, Settled);
+    let later_height = LATER_MASTER_HEIGHT + 10;
+    assert_ne!(
+        fetch_status(later_height, later_height).await,
+        Debited,
+        "a settled payment reads debited"
     );
 }

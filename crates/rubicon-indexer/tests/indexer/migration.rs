@@ -72,21 +72,14 @@ impl Fixture {
 
     /// The mock collator has no master state, without which the SDK reports no settlement itself.
     async fn check_evidence(&self, client: &Client) {
-        for (name, expected) in [
-            ("settled", PaymentStatus::Debited),
-            ("failed", PaymentStatus::Failed),
-        ] {
-            let id = self.expected["payments"][name]["id"]
-                .as_str()
-                .unwrap()
-                .parse()
-                .unwrap();
-            let result = client
-                .get_status(&PaymentLocator::from_id(&id, None))
-                .await
-                .unwrap();
-            assert_eq!(result.status(), expected);
-        }
+        let [settled, failed] = ["settled", "failed"].map(|name| {
+            let id = self.expected["payments"][name]["id"].as_str().unwrap();
+            PaymentLocator::from_id(&id.parse().unwrap(), None)
+        });
+        let result = client.get_status(&failed).await.unwrap();
+        assert_eq!(result.status(), PaymentStatus::Failed);
+        let error = client.get_receipt(&settled).await.unwrap_err();
+        assert!(error.message.contains("is debited, but"), "{error}");
         let credits = CreditSet {
             source: SourceBlock {
                 master_height: 10,
