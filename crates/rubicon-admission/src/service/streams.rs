@@ -3,13 +3,13 @@
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_api::{
-    proto,
+    READ_TIMEOUT, proto,
     response_budget::{charge_current_budget, get_current_budget, run_with_budget},
 };
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
 use rubicon_replica::{ReadError, ShardHandle};
-use rubicon_types::encode;
+use rubicon_types::{ShardId, encode};
 use tonic::{Status, codegen::BoxStream};
 
 use super::{CollatorService, describe_read_error};
@@ -62,18 +62,12 @@ impl<A: Application> CollatorService<A> {
             true => self.exports.acquire_subscription()?,
             false => self.exports.acquire_permit()?,
         };
-        let end_height = match request.follow {
-            true => u64::MAX,
-            false => {
-                self.master.get_state().shards[shard.shard().index()]
-                    .header
-                    .height
-            }
-        };
-        let heights =
-            request.from_height.max(1)..=request.to_height.unwrap_or(u64::MAX).min(end_height);
+        let end_height = resolve_export_end(self.master.clone(), shard.shard(), request);
+        let heights = stream::once(end_height)
+            .map_ok(move |end_height| stream::iter(request.from_height.max(1)..=end_height).map(Ok))
+            .try_flatten();
         let running_exports = self.running_exports.clone();
-        let blocks = stream::iter(heights).then(move |height| {
+        let blocks = heights.and_then(move |height| {
             let (shard, running_exports) = (shard.clone(), running_exports.clone());
             async move {
                 let mut statuses = shard.watch_status();
@@ -102,6 +96,26 @@ impl<A: Application> CollatorService<A> {
             return Ok(permit.attach(blocks.and_then(add_proof)));
         }
         Ok(permit.attach(blocks))
+    }
+}
+
+/// The last height of an export. One that is lower than requested needs a current master state.
+async fn resolve_export_end(
+    master: MasterChain,
+    shard: ShardId,
+    request: proto::ExportBlocksRequest,
+) -> Result<u64, Status> {
+    let to_height = request.to_height.unwrap_or(u64::MAX);
+    let known_height = master.get_state().shards[shard.index()].header.height;
+    if request.follow || to_height <= known_height {
+        return Ok(to_height);
+    }
+    match tokio::time::timeout(READ_TIMEOUT, master.refresh_state()).await {
+        Ok(state) => Ok(state.shards[shard.index()].header.height.min(to_height)),
+        Err(_) => Err(Status::unavailable(format!(
+            "shard {shard} may have blocks above height {known_height}, because too few validators \
+             answered. To export the known blocks, set to_height to {known_height}"
+        ))),
     }
 }
 

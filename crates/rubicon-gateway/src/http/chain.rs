@@ -4,7 +4,7 @@ use axum::{
     Json,
     body::Body,
     extract::State,
-    http::{HeaderName, header::CONTENT_TYPE},
+    http::{HeaderName, Version, header::CONTENT_TYPE},
     response::IntoResponse,
 };
 use futures::{StreamExt, TryStreamExt, stream};
@@ -149,6 +149,7 @@ pub(super) async fn export_blocks(
     State(gateway): State<Gateway>,
     Path(shard): Path<u32>,
     Query(query): Query<ExportQuery>,
+    version: Version,
 ) -> Result<impl IntoResponse, ApiError> {
     let client = gateway.0.client.clone();
     let mut to_height = query.to;
@@ -174,6 +175,15 @@ pub(super) async fn export_blocks(
     let lines = stream::iter(first_block.map(Ok))
         .chain(blocks)
         .and_then(move |block| convert_block(client.clone(), block));
+    // HTTP/1.0, which proxies use, ends an aborted body like a complete one.
+    let lines = lines.scan(false, move |has_failed, line| {
+        let is_ended = std::mem::replace(has_failed, line.is_err());
+        let line = line.or_else(|error| match version {
+            Version::HTTP_10 => Ok(encode_line(&ApiError::from(error))),
+            _ => Err(error),
+        });
+        std::future::ready((!is_ended).then_some(line))
+    });
     Ok((
         [(CONTENT_TYPE, "application/jsonl")],
         to_height.map(|height| [(LAST_HEIGHT_HEADER, height)]),
@@ -188,12 +198,17 @@ fn is_above_tip(client: &Client, shard: u32, height: u64) -> bool {
         .is_some_and(|shard| height > shard.height)
 }
 
+fn encode_line(value: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(value).expect("the value has only string keys");
+    line.push(b'\n');
+    line
+}
+
 async fn convert_block(client: Client, block: ExportedBlock) -> Result<Vec<u8>, ClientError> {
     let permit = CONVERSION_PERMITS.acquire().await;
     let conversion = tokio::task::spawn_blocking(move || {
         let json = BlockJson::new(client.chain_id(), client.shard_count(), &block)?;
-        let mut line = serde_json::to_vec(&json).expect("a block has only string keys");
-        line.push(b'\n');
+        let line = encode_line(&json);
         drop(permit);
         Ok(line)
     });
