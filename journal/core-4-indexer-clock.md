@@ -10,8 +10,8 @@ With the clock 10 s ahead at the start, it was never ready.
 **Fix.** The clock moves forward to each master block that the replicas report. It moves back only while the chain advances, and not below the
 wall clock, so that a replica that delays blocks cannot hide lag by itself.
 
-**Cost.** None.
+Chain time itself can be behind the wall clock. If a new head seems over 3 s old, the indexer asks every validator, and moves back to the newest head of a quorum.
 
-**Open.** If chain time is over 5 s behind a correct wall clock, the indexer still reports lag.
+**Cost.** One request per validator for each such head.
 
-**Test.** `clock_that_was_wrong_at_the_start_is_corrected`.
+**Tests.** `clock_that_was_wrong_at_the_start_is_corrected` and `indexer_is_ready_while_chain_time_is_behind_the_wall_clock`.

@@ -12,6 +12,7 @@ cached master blocks and unheld heights survived a recovery, so did lost heights
 
 **Cost.** Readers list one directory per later recovery for each master object. After a recovery, the archiver reads its backlog of master blocks twice.
 
-**Still open.** An export of an archive that no archiver has checked since the recovery does not compare parent hashes. Nor is a branch found that lies below a gap, under a block that matches.
+**Exports.** An archive of 0.5.0 can have a recovery's start without that check. The export therefore repeats the search with the archive alone, and fails if it finds a branch or
+cannot decide. It also compares consecutive master blocks, and the outages across each gap. The comparison across a gap has no test.
 
-**Test.** `archive_ends_at_the_common_ancestor`, which fails with the search disabled.
+**Tests.** `archive_ends_at_the_common_ancestor`, which fails with the search disabled; `check_of_the_epochs_fails_until_an_abandoned_branch_is_hidden`; `scan_fails_if_the_archive_has_two_branches`.

@@ -14,6 +14,9 @@ We rejected searching earlier blocks on demand: a backlog makes the search unbou
 **Cost.** On a split indexer, 29 bytes plus the reference for every such payment of the chain, within the retention window. Its effect on the
 indexing rate was not measured. An indexer with all shards is unchanged.
 
-**Open.** If the debit's block is lost or expired, a later forward or bounce still has no reference. A search whose period starts after that gap omits it without listing a gap.
+**Gaps.** A forward or bounce whose debit was lost or expired was omitted too, without a listed gap. A message that emits another now passes its reference on. An entry
+whose reference is still unknown is indexed as such, and a search lists its master height as a gap. To tell an unknown reference from an empty one, a split indexer with a
+retention window or a loss stores a row for every payment.
 
-**Test.** `indexers_with_one_shard_each_answer_like_one_with_both`, which used to exempt this reference.
+**Tests.** `indexers_with_one_shard_each_answer_like_one_with_both`, which used to exempt this reference; `search_by_reference_finds_a_forward_after_a_gap`;
+`search_by_reference_lists_a_gap_for_an_entry_without_a_known_reference`.

@@ -1,6 +1,6 @@
-//! The effect of a statement entry on a balance.
+//! The effect of a statement entry on a balance, and the extent of a statement page.
 
-use crate::proto::{EntryKind, LedgerEntry};
+use crate::proto::{EntryKind, LedgerEntry, StatementPage};
 
 impl LedgerEntry {
     /// The change of the account's balance.
@@ -11,5 +11,12 @@ impl LedgerEntry {
             EntryKind::Debit | EntryKind::Burn | EntryKind::Mint => -fee,
             _ => amount - i128::from(self.emitted_amount),
         }
+    }
+}
+
+impl StatementPage {
+    /// Whether the indexer has every block of the period before `end_time_ms`, if there is one.
+    pub fn covers_period(&self, end_time_ms: Option<u64>) -> Option<bool> {
+        Some(self.chain_time_ms.saturating_add(1) >= end_time_ms? && self.gaps.is_empty())
     }
 }

@@ -7,14 +7,15 @@ use std::sync::Arc;
 
 use rubicon_engine::Application;
 use rubicon_master::{BlockSummary, MasterState};
-use rubicon_types::{Epoch, Hash};
+use rubicon_types::{Epoch, Hash, StartReason};
 
 use crate::{
-    Archive, ArchiveReader, Result,
+    Archive, ArchiveError, ArchiveReader, Result,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
-    stream::{Stream, StreamObject, format_epoch_directory},
+    reader::format_epoch_start_name,
+    stream::{Stream, StreamObject, format_epoch_directory, parse_epoch_directory},
 };
 
 fn format_directory(epoch: u32) -> String {
@@ -29,7 +30,73 @@ pub(crate) trait RecoveredChain {
     async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>>;
 }
 
+/// The recovered chain as far as the directories from `epoch` on show it.
+struct ArchivedChain<'a, A> {
+    reader: &'a ArchiveReader<A>,
+    epoch: u32,
+}
+
+impl<A: Application> RecoveredChain for ArchivedChain<'_, A> {
+    async fn fetch_summary(&self, _: u64, _: Hash) -> Result<Option<BlockSummary>> {
+        Ok(None)
+    }
+
+    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>> {
+        let directories = self
+            .reader
+            .list_directories(|other| other >= self.epoch)
+            .await?;
+        let state = read_nearest_state(&directories, u64::MAX).await?;
+        let problem = "nothing shows whether the archived blocks are its ancestors";
+        state
+            .map(Some)
+            .ok_or_else(|| describe_unchecked_recovery(self.epoch, problem))
+    }
+}
+
+fn describe_unchecked_recovery(epoch: u32, problem: &str) -> ArchiveError {
+    let reason = format!("{problem}; run an archiver until it is ready");
+    ArchiveError::new_invalid(
+        format!("the archive of the recovery to epoch {epoch}"),
+        reason,
+    )
+}
+
 impl<A: Application> ArchiveReader<A> {
+    /// Fails if a reader could get blocks that a recovery has dropped: if an epoch start is damaged
+    /// or missing, or no archiver has hidden an abandoned branch. The archive must be opened directly.
+    pub async fn check_epochs(&self) -> Result<()> {
+        let names = self.archive().list_directories("").await?;
+        self.with_damage_policy(false).read_epoch_starts().await?;
+        let next_epoch = self.verifier().latest_epoch().number() + 1;
+        let mut epochs = names.iter().filter_map(|name| parse_epoch_directory(name));
+        if epochs.any(|epoch| epoch >= next_epoch) {
+            let name = format_epoch_start_name(next_epoch);
+            return Err(ArchiveError::new_invalid(name, "it is missing"));
+        }
+        for approved in self.verifier().list_epoch_starts() {
+            let number = approved.start.config.epoch;
+            let chain = ArchivedChain {
+                reader: self,
+                epoch: number,
+            };
+            if approved.start.reason == StartReason::Recovery
+                && (self
+                    .archive()
+                    .list_objects(&format_directory(number))
+                    .await?)
+                    .is_empty()
+                && let Some(epoch) = self.verifier().get_epoch(number)
+                && let Some(height) = self.find_abandoned_height(epoch, &chain).await?
+            {
+                let problem =
+                    format!("it has abandoned the archived master blocks from height {height}");
+                return Err(describe_unchecked_recovery(number, &problem));
+            }
+        }
+        Ok(())
+    }
+
     /// The height from which the master blocks in the directory of `epoch` are abandoned.
     pub(crate) async fn read_abandoned_height(&self, epoch: u32) -> Result<Option<u64>> {
         let mut heights = Vec::new();
@@ -70,7 +137,7 @@ impl<A: Application> ArchiveReader<A> {
         chain: &impl RecoveredChain,
     ) -> Result<Option<u64>> {
         let number = epoch.number();
-        let directories = self.list_earlier_directories(number).await?;
+        let directories = self.list_directories(|other| other < number).await?;
         if directories.is_empty() {
             return Ok(None);
         }
@@ -104,15 +171,14 @@ impl<A: Application> ArchiveReader<A> {
         Ok(abandoned_height)
     }
 
-    /// The stream and first height of each directory of master blocks before `epoch`, newest first.
-    async fn list_earlier_directories(&self, epoch: u32) -> Result<Vec<(Stream, u64)>> {
+    /// The stream and first height of each directory of master blocks in the selected epochs, newest first.
+    async fn list_directories(
+        &self,
+        is_selected: impl Fn(u32) -> bool,
+    ) -> Result<Vec<(Stream, u64)>> {
         let mut directories = Vec::new();
-        for earlier in self
-            .list_restart_epochs(|other| other < epoch)
-            .into_iter()
-            .rev()
-        {
-            directories.extend(self.archive().list_master_directories(earlier).await?);
+        for epoch in self.list_restart_epochs(is_selected).into_iter().rev() {
+            directories.extend(self.archive().list_master_directories(epoch).await?);
         }
         Ok(directories)
     }

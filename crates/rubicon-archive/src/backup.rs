@@ -13,7 +13,9 @@ use crate::{
     master_blocks::{MASTER_STREAM, MasterObject},
     object::decode_object,
     shard_blocks::ShardObject,
-    stream::{ObjectName, Stream, StreamObject, StreamReader, UNIQUE_DIRECTORY},
+    stream::{
+        ObjectName, Stream, StreamObject, StreamReader, UNIQUE_DIRECTORY, parse_epoch_directory,
+    },
 };
 
 /// The result of [`Archive::restore_backup`].
@@ -28,12 +30,12 @@ pub struct RestoreReport {
 }
 
 fn parse_epoch(name: &str) -> Option<u32> {
-    name.strip_prefix("epoch-")?.split_once('/')?.0.parse().ok()
+    parse_epoch_directory(name.split_once('/')?.0)
 }
 
 impl Archive {
     /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
-    /// is missing or empty here. It writes nothing if `backup` holds another branch.
+    /// is missing or older here. It writes nothing if `backup` holds another branch.
     /// An object whose name or heights are taken here gets a unique name. Idempotent.
     pub async fn restore_backup(&self, backup: &Self) -> Result<RestoreReport> {
         let listing = backup.get_store()?.list(None);
@@ -124,8 +126,11 @@ impl Archive {
         let mut components = Vec::from_iter(name.split('/'));
         if let ["progress", archiver_name] = components[..] {
             let own = ignore_invalid(self.read_marker(archiver_name).await)?;
-            if own.is_none_or(|own| own.master_height == 0)
-                && let Some(marker) = backup.read_marker(archiver_name).await?
+            if let Some(marker) = backup.read_marker(archiver_name).await?
+                && own.is_none_or(|own| {
+                    own.master_height == 0
+                        || (own.epoch, own.master_height) < (marker.epoch, marker.master_height)
+                })
             {
                 self.write_progress(archiver_name, &marker).await?;
             }

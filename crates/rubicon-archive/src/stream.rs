@@ -60,6 +60,11 @@ pub(crate) fn format_epoch_directory(epoch: u32) -> String {
     format!("epoch-{epoch}")
 }
 
+/// The inverse of [`format_epoch_directory`].
+pub(crate) fn parse_epoch_directory(name: &str) -> Option<u32> {
+    name.strip_prefix("epoch-")?.parse().ok()
+}
+
 /// The last component of an object's name. Names sort by their first height.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ObjectName {

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_archive::OpeningStateLoader;
+use rubicon_archive::{ArchivedMasterBlock, OpeningStateLoader};
 use rubicon_ledger::PaymentsState;
 use rubicon_types::{Address, Header, encode};
 
@@ -177,7 +177,7 @@ pub(crate) async fn write_opening_anchors(
 pub(crate) async fn maintain_anchors(database: &Arc<Database>, history: &History) -> Result<()> {
     loop {
         tokio::time::sleep(ANCHOR_RETRY_DELAY).await;
-        for header in select_anchors(database, history).await {
+        for header in select_anchors(database, history).await? {
             match history.reader().restore_state(&header).await {
                 Ok(Some(state)) => {
                     let job = database.run_job(move |reader| {
@@ -197,7 +197,7 @@ pub(crate) async fn maintain_anchors(database: &Arc<Database>, history: &History
 
 /// For the shards that need an anchor, their blocks in the newest master block that is both
 /// indexed and archived.
-async fn select_anchors(database: &Database, history: &History) -> Vec<Header> {
+async fn select_anchors(database: &Arc<Database>, history: &History) -> Result<Vec<Header>> {
     let (tip, reader) = (database.get_tip(), history.reader());
     let shards = Vec::from_iter(
         tip.shards
@@ -210,15 +210,57 @@ async fn select_anchors(database: &Database, history: &History) -> Vec<Header> {
     {
         for (shard, shard_tip) in shards {
             let master_height = archived_heights[shard.index()].min(tip.get_master_height());
-            if let Ok(Some(master)) = reader.read_master_block(master_height).await {
-                let first_height = shard_tip
-                    .get_valid_anchor()
-                    .map_or(shard_tip.incomplete_height, |anchor| anchor.height + 1);
-                let is_usable =
-                    |header: &&Header| header.shard == *shard && header.height >= first_height;
-                headers.extend(master.headers.iter().rfind(is_usable).cloned());
-            }
+            let candidates = match find_common_block(database, history, master_height).await? {
+                Some(master) => master.headers.clone(),
+                None if master_height > 0 => vec![reader.genesis().get_header(*shard)],
+                None => Vec::new(),
+            };
+            let first_height = shard_tip
+                .get_valid_anchor()
+                .map_or(shard_tip.incomplete_height, |anchor| anchor.height + 1);
+            let is_usable =
+                |header: &Header| header.shard == *shard && header.height >= first_height;
+            headers.extend(candidates.into_iter().rfind(is_usable));
         }
     }
-    headers
+    Ok(headers)
+}
+
+/// The newest archived master block up to `max_height` that is known to be on the indexed chain.
+/// Below a recovery, the archive may hold a branch that it abandoned.
+async fn find_common_block(
+    database: &Arc<Database>,
+    history: &History,
+    max_height: u64,
+) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+    let read_block = async |height| {
+        history
+            .reader()
+            .read_master_block(height)
+            .await
+            .ok()
+            .flatten()
+    };
+    let newest = read_block(max_height).await;
+    let restart_epoch = history.verifier().latest_restart_epoch().number();
+    if (newest.as_ref()).is_some_and(|block| block.summary.epoch >= restart_epoch) {
+        return Ok(newest);
+    }
+    let (mut heights, mut common) = (1..max_height + 1, None);
+    while !heights.is_empty() {
+        let middle = heights.start.midpoint(heights.end);
+        let job = database.run_job(move |reader| reader.find_master_block(middle + 1));
+        let Some(indexed) = job.await?.map(|block| block.proven.summary) else {
+            heights.start = middle + 1;
+            continue;
+        };
+        match read_block(indexed.height)
+            .await
+            .filter(|block| block.summary == indexed)
+        {
+            Some(block) => (heights.start, common) = (middle + 1, Some(block)),
+            None => heights.end = indexed.height,
+        }
+    }
+    Ok(common)
 }

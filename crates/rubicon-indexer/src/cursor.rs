@@ -20,7 +20,7 @@ use crate::{
     Indexer, IndexerError,
     error::Result,
     gaps::Gap,
-    keys::{BlockPart, Location, encode_block_prefix},
+    keys::{BlockPart, Location, MAX_ORDINAL, encode_block_prefix},
     reader::{Order, Reader},
     rows::{BlockEntry, BlockRow},
     tip::Tip,
@@ -71,7 +71,7 @@ impl Reader<'_> {
     /// Fails if `cursor`, whose block was final by `cursor_time_ms`, is beyond a tip that does not lag.
     /// A recovery can drop an epoch with its start, and only time then shows that its blocks will not come.
     pub fn check_cursor_reached(
-        &self,
+        &mut self,
         shard: ShardId,
         cursor: &[u8],
         cursor_time_ms: u64,
@@ -214,7 +214,7 @@ impl Reader<'_> {
     /// The start of the statement, for a dropped cursor of `epoch`. Its branch can have left the chain
     /// at any height, even if no recovery saw a fork. The reader keeps only the entries from before the
     /// retention window, which it cannot read again, unless a later recovery reached back to them.
-    fn find_resume_point(&self, shard: ShardId, epoch: u32) -> Result<ResumePoint> {
+    fn find_resume_point(&mut self, shard: ShardId, epoch: u32) -> Result<ResumePoint> {
         // A rebuild finds the start of its retention window only with its first block.
         let master_height = self.get_verifier().latest_restart_epoch().parent_height;
         if self.tip.get_master_height() < master_height {
@@ -237,10 +237,15 @@ impl Reader<'_> {
             }
             _ => 0,
         };
-        Ok(ResumePoint {
-            cursor: Vec::new(),
-            height,
-        })
+        // The blocks at the end of a gap are stored, although some of their entries are missing.
+        let kept = tip.get_locations().start..Location::after_block(height);
+        let cursor = match self.find_block(shard, kept, Order::NewestFirst)? {
+            Some((last, _)) => {
+                (self.create_cursor(shard, Location::new(last.height(), MAX_ORDINAL))?).to_vec()
+            }
+            None => Vec::new(),
+        };
+        Ok(ResumePoint { cursor, height })
     }
 
     /// The first stored block at `locations` in `order`.

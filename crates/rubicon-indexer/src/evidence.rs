@@ -184,17 +184,31 @@ impl Reader<'_> {
         &mut self,
         shard: ShardId,
         credits: CreditSet,
+        now_ms: u64,
     ) -> Result<Option<SettlementEvidence>> {
         let message =
             format!("the blocks of shard {shard} that executed the credits are unavailable");
         let unavailable = Err(IndexerError::new_request(Code::OutOfRange, message));
         let tip = self.tip.get_shard(shard)?;
         let Some(last) = self.find_complete_block(shard, &credits)? else {
-            let may_be_in_gap = tip
+            // The newest stored block has not executed them, so no earlier one has.
+            let prefix = encode_block_prefix(shard);
+            let mut rows =
+                self.list_rows::<BlockEntry>(&prefix, tip.get_locations(), Order::NewestFirst);
+            let stored_height = rows
+                .next()
+                .transpose()?
+                .map_or(0, |(_, entry)| entry.master_height);
+            let min_height = stored_height.max(credits.source.master_height + 1);
+            if tip
                 .gaps
                 .last()
-                .is_some_and(|gap| gap.last_height > credits.source.master_height);
-            return if may_be_in_gap { unavailable } else { Ok(None) };
+                .is_none_or(|gap| gap.last_height < min_height)
+            {
+                return Ok(None);
+            }
+            self.tip.check_lag(now_ms)?;
+            return unavailable;
         };
         let run_start_height = self
             .read_part::<BlockRow>(last, BlockPart::Header)?

@@ -18,6 +18,7 @@ use crate::{
         encode_index_key, encode_payment_key,
     },
     reader::Reader,
+    references::{UNKNOWN_REFERENCE, create_reference_row},
     rows::{
         BlockEntry, BlockRow, Emission, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage,
         StoredPayment, StoredTransfer, compute_page_roots,
@@ -224,9 +225,22 @@ impl BlockWriter<'_, '_> {
         };
         let id = &transfer.payment_id;
         let reference = match kind {
-            EntryKind::Credit => self.traced.inbound.get_reference(key, id).to_vec(),
+            EntryKind::Credit => Some(self.traced.inbound.get_reference(key, id).to_vec()),
             _ => self.reader.find_reference(id)?,
         };
+        match &reference {
+            None => {
+                let index = AccountIndex::Reference(UNKNOWN_REFERENCE);
+                self.add_account_row(index, self.get_location(), ());
+            }
+            Some(reference) if emitted.is_some() && self.reader.may_lack_debits() => {
+                let time_ms = self.traced.trace.header.chain_time_ms;
+                self.index_rows
+                    .push(create_reference_row(id, reference, time_ms));
+            }
+            Some(_) => {}
+        }
+        let reference = reference.unwrap_or_default();
         let change = match self.account == get_fee_pool(self.traced.trace.header.shard) {
             true => 0,
             false => transfer.amount - emitted.map_or(0, |(_, amount)| amount),

@@ -1,16 +1,21 @@
 //! The references of payments, for the forwards and bounces that carry only a payment's id.
 //!
 //! Such a message can reach an indexed shard from any other, so an indexer without all shards also
-//! stores the references of the other shards' payments.
+//! stores the references of the other shards' payments. If a debit can be missing from the index,
+//! a message that emits another passes its reference on, and an entry without a known reference is
+//! indexed under [`UNKNOWN_REFERENCE`].
+
+use std::ops::Range;
 
 use lsm_tree::AbstractTree;
-use rubicon_types::{Hash, encode};
+use rubicon_api::proto::HistoryGap;
+use rubicon_types::{Address, Hash, encode};
 
 use crate::{
-    database::LATEST,
+    database::{LATEST, Row},
     error::Result,
-    keys::encode_reference_key,
-    reader::Reader,
+    keys::{AccountIndex, Location, encode_reference_key},
+    reader::{Order, Reader},
     rows::{ReferenceRow, decode_row},
     source::LoadedBlock,
 };
@@ -18,27 +23,68 @@ use crate::{
 pub(crate) const MISSING_REFERENCES_MESSAGE: &str = "a search by reference needs a rebuild, because an earlier \
     release made this index of only some shards. If the archive is complete, stop the indexer and delete its index directory";
 
+/// No search has this reference.
+pub(crate) const UNKNOWN_REFERENCE: &[u8] = &[];
+
+pub(crate) fn create_reference_row(id: &Hash, reference: &[u8], time_ms: u64) -> Row {
+    let value = encode(&ReferenceRow {
+        time_ms,
+        reference: reference.into(),
+    });
+    (encode_reference_key(id).into(), value.into())
+}
+
 impl Reader<'_> {
+    /// Whether the debit of an indexed message can be lost or expired.
+    pub fn may_lack_debits(&self) -> bool {
+        self.tip.retention_ms != u64::MAX || !self.tip.lost_blocks.is_empty()
+    }
+
     /// Stores the references of `blocks`, whose shards are not indexed, as of the chain time `time_ms`.
     pub fn write_references(&self, blocks: &[LoadedBlock], time_ms: u64) {
         let rows = (blocks.iter().flat_map(LoadedBlock::payments))
-            .filter(|payment| !payment.reference().is_empty())
-            .map(|payment| {
-                let reference = payment.reference().into();
-                let value = encode(&ReferenceRow { time_ms, reference });
-                (encode_reference_key(payment.id()).into(), value.into())
-            });
+            .filter(|payment| !payment.reference().is_empty() || self.may_lack_debits())
+            .map(|payment| create_reference_row(payment.id(), payment.reference(), time_ms));
         (self.database).insert_rows(&self.database.index, rows.collect());
     }
 
-    /// The reference of the payment `id`. It is empty if the block of its debit is unavailable.
-    pub fn find_reference(&mut self, id: &Hash) -> Result<Vec<u8>> {
+    /// The reference of the payment `id`, unless the block of its debit is unavailable.
+    pub fn find_reference(&mut self, id: &Hash) -> Result<Option<Vec<u8>>> {
         if let Some(debit) = self.find_debit(id)? {
-            return Ok(debit.payment.reference().to_vec());
+            return Ok(Some(debit.payment.reference().to_vec()));
         }
         match self.database.index.get(encode_reference_key(id), LATEST)? {
-            Some(value) => Ok(decode_row::<ReferenceRow<'_>>(&value)?.reference.into()),
-            None => Ok(Vec::new()),
+            Some(value) => Ok(Some(
+                decode_row::<ReferenceRow<'_>>(&value)?.reference.into(),
+            )),
+            None => Ok((!self.may_lack_debits()).then(Vec::new)),
         }
+    }
+
+    /// The master heights that span the entries of `account` at `locations` without a known reference.
+    pub fn find_reference_gap(
+        &mut self,
+        account: &Address,
+        locations: Range<Location>,
+    ) -> Result<Option<HistoryGap>> {
+        let prefix = self.encode_prefix(AccountIndex::Reference(UNKNOWN_REFERENCE), account);
+        let mut heights = [0; 2];
+        for (height, order) in heights
+            .iter_mut()
+            .zip([Order::OldestFirst, Order::NewestFirst])
+        {
+            let mut rows = self.list_rows::<()>(&prefix, locations.clone(), order);
+            let Some((location, ())) = rows.next().transpose()? else {
+                return Ok(None);
+            };
+            *height = self
+                .get_block(self.get_shard(account), location.height())?
+                .id
+                .master_height;
+        }
+        Ok(Some(HistoryGap {
+            first_master_height: heights[0],
+            last_master_height: heights[1],
+        }))
     }
 }

@@ -3,7 +3,7 @@
 use std::{ops::RangeInclusive, sync::Arc};
 
 use rubicon_archive::ArchivedMasterBlock;
-use rubicon_master::MasterState;
+use rubicon_master::{BlockSummary, MasterState};
 use rubicon_types::{Header, ShardId, ShardSet};
 
 use crate::{
@@ -62,6 +62,8 @@ pub struct ArchiveScanner {
     shard_scanners: Vec<ShardScanner>,
     next_master_height: u64,
     last_master_height: u64,
+    /// The last master block that was read.
+    previous_master: Option<Arc<ArchivedMasterBlock>>,
 }
 
 impl ArchiveScanner {
@@ -72,6 +74,7 @@ impl ArchiveScanner {
         heights: RangeInclusive<u64>,
     ) -> Result<Self> {
         let reader = reader.with_damage_policy(true);
+        reader.check_epochs().await?;
         let progress = reader.read_progress().await?;
         let archived_heights = shards.iter().map(|shard| progress[shard.index()]);
         let last_master_height = archived_heights.min().unwrap_or(0);
@@ -103,6 +106,7 @@ impl ArchiveScanner {
             shard_scanners,
             next_master_height,
             last_master_height,
+            previous_master: None,
         })
     }
 
@@ -133,6 +137,10 @@ impl ArchiveScanner {
         let Some(master) = master else {
             return Ok(Some(Vec::new()));
         };
+        if let Some(previous) = self.previous_master.replace(master.clone()) {
+            self.check_same_branch(&previous.summary, &master.summary)
+                .await?;
+        }
         let loaded = LoadedMasterBlock::load(&self.source, master).await?;
         let segments = split_segments(&loaded, self.shards, reader.genesis().shard_count());
         for (scanner, segment) in self.shard_scanners.iter_mut().zip(segments) {
@@ -150,6 +158,32 @@ impl ArchiveScanner {
             }
         }
         Ok(Some(blocks))
+    }
+
+    /// Fails if `previous` is no ancestor of `next`. Across a gap, only the outages show that.
+    async fn check_same_branch(&self, previous: &BlockSummary, next: &BlockSummary) -> Result<()> {
+        let is_fork = match next.height == previous.height + 1 {
+            true => next.parent_hash != previous.hash(),
+            false => {
+                let checkpoint = self.source.reader.find_checkpoint(previous.height).await?;
+                (checkpoint.zip(self.source.latest_state.as_ref())).is_some_and(
+                    |((_, state), latest)| {
+                        let max_height = state.height.min(latest.height);
+                        latest
+                            .outages
+                            .find_divergence(&state.outages, max_height)
+                            .is_some()
+                    },
+                )
+            }
+        };
+        match is_fork {
+            true => Err(IndexerError::new_invalid_block(format!(
+                "archived master blocks {} and {} are on different branches of a fork",
+                previous.height, next.height
+            ))),
+            false => Ok(()),
+        }
     }
 
     /// The heights scanned so far that lack messages, because a block or one of its inputs is lost.

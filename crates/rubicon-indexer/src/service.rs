@@ -192,7 +192,12 @@ impl Rubicon for Indexer {
         self.answer_call(|reader, now_ms| {
             let result =
                 reader.get_status(&parse_status_query(reader.tip, request.into_inner())?)?;
-            if result.status() == PaymentStatus::Unknown {
+            // Without a deciding block, a block above the tip may be that block.
+            if matches!(
+                result.status(),
+                PaymentStatus::Unknown | PaymentStatus::Pruned
+            ) && result.height == 0
+            {
                 reader.tip.check_lag(now_ms)?;
             }
             Ok(result)
@@ -209,7 +214,7 @@ impl Rubicon for Indexer {
                 .get_ref()
                 .parse(reader.tip.shard_count)
                 .map_err(ClientError::from)?;
-            match reader.prove_settlement(shard, credits)? {
+            match reader.prove_settlement(shard, credits, now_ms)? {
                 Some(evidence) => Ok(proto::GetSettlementResponse {
                     evidence: encode(&evidence).into(),
                 }),
@@ -233,6 +238,7 @@ impl Rubicon for Indexer {
         self.answer_call(move |reader, now_ms| match reader.trace_payment(id)? {
             Some(trace) => Ok(trace),
             None if reader.has_gaps(None)? => {
+                reader.tip.check_lag(now_ms)?;
                 let message =
                     format!("payment {id} is not indexed, and part of the history is unavailable");
                 Err(IndexerError::new_request(Code::OutOfRange, message))

@@ -86,6 +86,12 @@ impl Reader<'_> {
             Order::OldestFirst
         };
         let range = self.select_locations(shard, request)?;
+        if !request.reference.is_empty() {
+            page.gaps
+                .extend(self.find_reference_gap(&account, range.clone())?);
+            page.gaps
+                .sort_unstable_by_key(|gap| gap.first_master_height);
+        }
         let (mut entry_locations, mut item_count, mut last_location) = (Vec::new(), 0, None);
         for location in self.list_locations(&account, &request.reference, range.clone(), order) {
             let location = location?;
@@ -116,6 +122,7 @@ impl Reader<'_> {
             }
         }
         self.add_balances(&account, request, &entry_locations, &mut page)?;
+        page.is_period_complete = page.covers_period(request.to_time_ms);
         Ok(page)
     }
 

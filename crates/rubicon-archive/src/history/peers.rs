@@ -32,7 +32,7 @@ pub(super) struct ReplicaSet {
     /// In the order in which to ask them.
     pub nodes: Vec<NodeId>,
     /// Those that vote. A quorum of them stored each final block.
-    voters: Vec<NodeId>,
+    pub voters: Vec<NodeId>,
     /// Whether these are the members of the latest known epoch.
     is_current: bool,
 }

@@ -3,8 +3,9 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use futures::{StreamExt, stream::FuturesUnordered};
 use rubicon_engine::{Application, ShardState};
-use rubicon_master::{MasterState, StateProof};
+use rubicon_master::{MasterState, StateProof, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, NodeId};
 
@@ -29,6 +30,20 @@ impl<A: Application> History<A> {
     /// The verified height of one validator's latest master block, if it answers.
     pub async fn fetch_master_height(&self) -> Option<u64> {
         Some(self.fetch_master_state(0).await?.height)
+    }
+
+    /// The newest master state of the first quorum of validators to send one. At most the last few
+    /// blocks are missing from it, because that quorum includes an honest voter for each.
+    pub async fn fetch_quorum_state(&self) -> Option<Arc<MasterState>> {
+        let voters = self.0.peers.list_master_replicas().voters;
+        let quorum = compute_quorum(voters.len());
+        let requests = voters
+            .iter()
+            .map(|&voter| self.request_master_state(voter, 0));
+        let states = FuturesUnordered::from_iter(requests).filter_map(std::future::ready);
+        let states: Vec<_> = states.take(quorum).collect().await;
+        let is_complete = states.len() == quorum;
+        (states.into_iter().max_by_key(|state| state.height)).filter(|_| is_complete)
     }
 
     /// The latest master state of one validator, if it sends a valid one from `min_height`.

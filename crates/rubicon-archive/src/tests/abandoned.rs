@@ -51,3 +51,24 @@ async fn archive_ends_at_the_common_ancestor() {
         assert_blocks_stored(&reader, &[&archived[..4], &kept].concat()).await;
     }
 }
+
+#[tokio::test]
+async fn check_of_the_epochs_fails_until_an_abandoned_branch_is_hidden() {
+    // The later epoch's directory has all kept blocks, only the last ones, or none.
+    for kept_range in [0..9, 7..9, 0..0] {
+        let reader = create_reader();
+        let (verifier, genesis_state) = (reader.verifier(), MasterState::genesis(reader.genesis()));
+        let archived = extend_chain(verifier, &genesis_state, 600, 9);
+        let kept = extend_chain(verifier, archived[3].state.as_ref().unwrap(), 3_600, 9);
+        append_blocks(&reader, 1, &archived).await.unwrap();
+        add_recovery(&reader, &kept[8], Vec::new());
+        append_blocks(&reader, 2, &kept[kept_range]).await.unwrap();
+        let error = reader.check_epochs().await.unwrap_err().to_string();
+        assert!(error.contains("run an archiver"), "{error}");
+        (reader
+            .mark_abandoned_blocks(verifier.latest_epoch(), &&kept[..])
+            .await)
+            .unwrap();
+        assert_eq!(reader.check_epochs().await, Ok(()));
+    }
+}

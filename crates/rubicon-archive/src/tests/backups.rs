@@ -178,6 +178,24 @@ async fn legacy_backup_is_restored_into_a_legacy_refill_with_the_same_names() {
 }
 
 #[tokio::test]
+async fn newer_backup_advances_the_marker_of_an_older_one() {
+    let [backup, restored] = [(); 2].map(|()| create_reader());
+    for height in [2, 5] {
+        backup
+            .archive()
+            .write_progress("a", &create_progress(height))
+            .await
+            .unwrap();
+        restored
+            .archive()
+            .restore_backup(backup.archive())
+            .await
+            .unwrap();
+        assert_eq!(restored.read_progress().await, Ok(vec![height]));
+    }
+}
+
+#[tokio::test]
 async fn backup_of_another_branch_is_refused() {
     // The branches overlap, adjoin, or have a gap between them and an outage.
     for (interval_ms, archived_range) in

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tempfile::NamedTempFile;
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     net::TcpListener,
 };
 
@@ -49,5 +49,18 @@ async fn unanswered_write_fails_after_10_seconds() {
     let write = archive.create_object("name", "value".into());
     let result = tokio::time::timeout(Duration::from_secs(60), write).await;
     let message = result.unwrap().unwrap_err().to_string();
+    assert!(message.contains("no response within 10s"), "{message}");
+}
+
+#[tokio::test]
+async fn read_with_a_stalled_body_fails_after_10_seconds() {
+    let (archive, listener, _file) = open_archive().await;
+    let read = tokio::spawn(async move { archive.get_object("name").await });
+    let mut lines = BufReader::new(listener.accept().await.unwrap().0).lines();
+    while !lines.next_line().await.unwrap().unwrap().is_empty() {}
+    let response = b"HTTP/1.1 200 OK\r\ncontent-length: 9\r\n\r\n1";
+    lines.get_mut().write_all(response).await.unwrap();
+    let result = tokio::time::timeout(Duration::from_secs(60), read).await;
+    let message = result.unwrap().unwrap().unwrap_err().to_string();
     assert!(message.contains("no response within 10s"), "{message}");
 }

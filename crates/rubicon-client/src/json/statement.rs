@@ -5,10 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{Amount, ResultJson, TransferJson, payment::format_reference};
-use crate::{
-    proto::{LedgerEntry, PaymentTrace, StatementPage},
-    statement_text::list_warnings,
-};
+use crate::proto::{LedgerEntry, PaymentTrace, StatementPage};
 
 /// One message executed on one account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -127,10 +124,10 @@ pub struct StatementJson {
 impl StatementJson {
     /// Describes a page of the period that ends before `end_time_ms`.
     pub fn new(page: &StatementPage, end_time_ms: Option<u64>) -> Self {
-        let mut json = Self::from(page);
-        json.is_period_complete =
-            end_time_ms.map(|_| list_warnings(&json, end_time_ms).count() == 0);
-        json
+        Self {
+            is_period_complete: page.covers_period(end_time_ms),
+            ..Self::from(page)
+        }
     }
 }
 

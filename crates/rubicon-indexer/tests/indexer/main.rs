@@ -1,5 +1,6 @@
 //! Runs indexers against a mock replica and a real archive, and queries them through the SDK.
 
+mod branches;
 mod chain;
 mod cluster;
 mod cursors;

@@ -4,14 +4,19 @@ use std::{path::Path, time::Duration};
 
 use rubicon_client::{
     Code,
-    proto::{ExportBlocksRequest, PaymentLocator, PaymentStatus, rubicon_server::Rubicon},
+    proto::{
+        ExportBlocksRequest, GetStatementRequest, GetStatusRequest, GetTraceRequest,
+        PaymentLocator, PaymentStatus, rubicon_server::Rubicon,
+    },
 };
 use rubicon_indexer::IndexerConfig;
+use rubicon_ledger::Action;
 use tempfile::tempdir;
 
 use crate::{
-    chain::{MockChain, OPENING_BALANCE, SHARD_COUNT, create_transfers},
-    create_statement_request, get_status, get_trace, list_files, list_gaps, wait_for_balances,
+    chain::{MockChain, OPENING_BALANCE, SHARD_COUNT, create_transfers, get_address},
+    create_statement_request, get_status, get_trace, list_files, list_gaps, read_entries,
+    wait_for_balances,
 };
 
 const HOUR_MS: u64 = 3_600_000;
@@ -303,4 +308,112 @@ async fn empty_period_before_a_gap_does_not_get_the_balance_after_it() {
             );
         }
     }
+}
+
+/// The forward's debit is before the retention window.
+#[tokio::test]
+async fn search_by_reference_finds_a_forward_after_a_gap() {
+    const RETENTION_MS: u64 = 3_600_000;
+    let mut chain = MockChain::start().await;
+    chain.submit_payment(
+        1,
+        Action::SetForwarding {
+            target: get_address(2),
+            share_basis_points: 5000,
+        },
+    );
+    let payment = chain.submit_payment(0, create_transfers(&[(1, 100)]));
+    chain.run_ticks(1);
+    chain.time_ms += 2 * RETENTION_MS;
+    chain.run_ticks(3);
+    chain.cluster.archive_and_prune().await;
+    let count_matches = async |retention| {
+        let directory = tempdir().unwrap();
+        let config = IndexerConfig {
+            retention,
+            ..chain.cluster.create_config(directory.path())
+        };
+        let (running, client) = chain.cluster.connect_indexer(config).await;
+        assert_eq!(
+            read_entries(&client, create_statement_request(2))
+                .await
+                .len(),
+            1
+        );
+        let request = GetStatementRequest {
+            reference: payment.reference().to_vec().into(),
+            ..create_statement_request(2)
+        };
+        let entries = read_entries(&client, request).await;
+        running.stop().await;
+        entries.len()
+    };
+    assert_eq!(count_matches(None).await, 1);
+    assert_eq!(
+        count_matches(Some(Duration::from_millis(RETENTION_MS))).await,
+        1,
+        "a search by reference omits a forward whose debit is in a gap"
+    );
+}
+
+/// The index starts after the forward's debit and after the credit that caused it.
+#[tokio::test]
+async fn search_by_reference_lists_a_gap_for_an_entry_without_a_known_reference() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    let (target, share_basis_points) = (get_address(2), 5000);
+    chain.submit_payment(
+        1,
+        Action::SetForwarding {
+            target,
+            share_basis_points,
+        },
+    );
+    let payment = chain.submit_payment(0, create_transfers(&[(1, 100)]));
+    chain.run_ticks(2);
+    chain.time_ms += 2 * HOUR_MS;
+    let from_time_ms = Some(chain.time_ms + rubicon_types::TICK_MS);
+    chain.run_ticks(3);
+    chain.cluster.archive_and_prune().await;
+    let config = create_hourly_config(&chain, directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let mut request = GetStatementRequest {
+        from_time_ms,
+        to_time_ms: Some(chain.time_ms),
+        ..create_statement_request(2)
+    };
+    let page = client.get_statement(&request).await.unwrap();
+    assert_eq!(
+        (page.entries.len(), page.is_period_complete),
+        (1, Some(true))
+    );
+    request.reference = payment.reference().to_vec().into();
+    let page = client.get_statement(&request).await.unwrap();
+    assert_eq!(
+        (list_gaps(&page), page.is_period_complete),
+        (vec![(3, 3)], Some(false))
+    );
+}
+
+#[tokio::test]
+async fn lagging_indexer_with_a_gap_does_not_call_a_later_payment_pruned() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.time_ms -= 2 * HOUR_MS;
+    chain.run_ticks(1);
+    chain.cluster.prune_replica();
+    chain.run_ticks(2);
+    let config = chain.cluster.create_config(directory.path());
+    let running = chain.cluster.start_indexer(config).await;
+    let payment = chain.sign_payment(0, create_transfers(&[(1, 5)]));
+    let request = tonic::Request::new(GetStatusRequest {
+        locator: Some(PaymentLocator::from_id(payment.id(), None)),
+        ..GetStatusRequest::default()
+    });
+    let result = running.indexer.get_status(request).await;
+    assert_eq!(result.unwrap_err().code(), Code::Unavailable);
+    let request = tonic::Request::new(GetTraceRequest {
+        id: payment.id().0.to_vec().into(),
+        ..GetTraceRequest::default()
+    });
+    let result = running.indexer.get_trace(request).await;
+    assert_eq!(result.unwrap_err().code(), Code::Unavailable);
 }

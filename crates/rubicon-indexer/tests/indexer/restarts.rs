@@ -1,9 +1,12 @@
 //! What an indexer answers from the index that it finds at its start.
 
+use std::time::Duration;
+
 use lsm_tree::AbstractTree;
 use rubicon_api::{Code, proto::rubicon_server::Rubicon};
+use rubicon_client::get_unix_time_ms;
 use rubicon_indexer::Indexer;
-use rubicon_types::Address;
+use rubicon_types::{Address, TICK_MS};
 use tempfile::tempdir;
 use tonic::Request;
 
@@ -76,4 +79,30 @@ async fn cursor_above_the_checkpoint_is_not_dropped_by_a_slow_clock() {
         .await
         .unwrap_err();
     assert_eq!(error.code(), Code::Unavailable, "{error}");
+}
+
+#[tokio::test]
+async fn indexer_is_ready_while_chain_time_is_behind_the_wall_clock() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    chain.time_ms = get_unix_time_ms() - 40_000;
+    let config = chain.cluster.create_config(directory.path());
+    let runtime = config.runtime.clone();
+    let running = chain.cluster.start_indexer(config).await;
+    let run_ticks = async {
+        for height in 1..=5 {
+            tokio::time::sleep(Duration::from_millis(TICK_MS)).await;
+            chain.run_ticks(1);
+            running.wait_for_height(height).await;
+        }
+    };
+    tokio::select! {
+        () = run_ticks => {}
+        never = running.indexer.correct_clock(&runtime) => match never {},
+    }
+    let reason = running.indexer.check_readiness().err();
+    assert!(
+        reason.iter().all(|reason| reason.contains("ms old")),
+        "{reason:?}"
+    );
+    assert_eq!(reason, None, "a current indexer is unready");
 }
