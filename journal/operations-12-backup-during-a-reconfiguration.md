@@ -8,6 +8,6 @@
 
 **Fix.** The search for the archive's tip derives the start from the previous epoch's last block. That costs nothing in a complete archive.
 
-**Still open.** A copy that has the start but not its parent restores nothing, because a recovery never goes below a stored start (known-23).
+A copy that has the start but not its parent is [another bug](operations-8-start-ahead-of-the-archive.md).
 
 **Test.** `copy_without_the_start_of_a_reconfiguration_keeps_its_tip`, which failed without the fix.

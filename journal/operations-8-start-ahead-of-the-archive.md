@@ -5,9 +5,11 @@
   just after a recovery or an upgrade, with several archivers, and in a backup that overlaps a change of members. A backup with the epoch's blocks but
   without its start needs `--skip-damaged-objects`.
 - **Cause.** A start's parent is never below that of the previous start, so no recovery can go back beyond one.
-- **Not fixed.** `inspect` now always names the start and the manual remedy of `docs/recovery.md`. That remedy was run on real processes after a recovery and
-  after a change of members, and the chain resumed with a correct history both times. The new epoch now has another id than the discarded one.
-  The fix is [`superseded_ids`](recovery-13-reused-epoch.md#design-for-protocol-version-4) in protocol version 4.
+- **Fix.** A recovery's parent may be below the previous epoch's. The new epoch takes the next number, so every reader that knows the undone start follows it, and no
+  archive directory is reused. `recover` does this only if no later state is complete, and counts the blocks up to the undone parent as dropped.
+  The members are those of the parent's state, because its shard owners are indexes into that list of collators.
+- **Cost.** Release 0.5.0 refuses such a start. The validators of the latest epoch approve, and those of the older state must run.
+- **Test.** `archive_restores_although_an_epoch_start_is_ahead_of_its_blocks` and the other tests of `undone_epochs.rs`.
 
 | Option | Why it was rejected on reading |
 |---|---|

@@ -148,8 +148,8 @@ impl<A: Application> ArchiveReader<A> {
     }
 
     /// Stores the starts up to the latest restart epoch, and those that the master blocks up to
-    /// `master_height` need, unless the archive has others. No recovery goes back beyond a stored
-    /// start, so a reconfiguration's must not be stored before its parent.
+    /// `master_height` need, unless the archive has others. A stored start without its parent makes
+    /// a recovery drop known final blocks, so a reconfiguration's is not stored before its parent.
     pub(crate) async fn write_epoch_starts(&self, master_height: u64) -> Result<()> {
         let restart_epoch = self.verifier().latest_restart_epoch().number();
         for approved in self.verifier().list_epoch_starts() {

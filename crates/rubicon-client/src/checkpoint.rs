@@ -47,11 +47,8 @@ impl Verifier {
     /// Whether so many of the validators that finalized the verified `block` have been replaced that
     /// it is only as certain as the secrecy of their old keys.
     pub fn has_retired_signers(&self, block: &ClaimedBlock) -> bool {
-        let epochs = self.finality().iter_epochs();
-        (epochs
-            .take_while(|epoch| epoch.parent_height < block.master_height)
-            .last())
-        .is_some_and(|epoch| self.finality().is_retired(epoch.number()))
+        let epoch = self.finality().find_epoch_at(block.master_height);
+        block.master_height > 0 && self.finality().is_retired(epoch.number())
     }
 
     /// Adds the epochs of `checkpoint`. Fails if it is invalid, or conflicts with a known epoch.

@@ -150,6 +150,21 @@ impl FinalityVerifier {
         self.iter_epochs().last().unwrap_or(&self.0.epoch)
     }
 
+    /// The epoch of the chain's master block at `height`, if it has one there.
+    pub fn find_epoch_at(&self, height: u64) -> &Epoch {
+        (self
+            .iter_epochs()
+            .filter(|epoch| epoch.parent_height < height)
+            .last())
+        .unwrap_or(&self.0.epoch)
+    }
+
+    /// Whether a later recovery has gone back below the parent of `epoch`.
+    pub fn is_undone(&self, epoch: &Epoch) -> bool {
+        (self.iter_starts_after(epoch.number()))
+            .any(|approved| approved.start.parent_height < epoch.parent_height)
+    }
+
     /// The known *restart epochs*, oldest first: the first epoch, and those that a migration, an
     /// upgrade or a recovery started. Only their starts can drop a final block or reuse a height.
     pub fn iter_restart_epochs(&self) -> impl Iterator<Item = &Epoch> {
@@ -382,7 +397,7 @@ impl FinalityVerifier {
 
 fn drops_block(start: &EpochStart, summary: &BlockSummary) -> bool {
     if summary.epoch >= start.config.epoch {
-        return summary.height <= start.parent_height;
+        return summary.epoch == start.config.epoch && summary.height <= start.parent_height;
     }
     summary.height > start.parent_height
         || (summary.height == start.parent_height && summary.hash() != start.parent_hash)

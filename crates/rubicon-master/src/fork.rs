@@ -50,11 +50,12 @@ impl ProvenBlock {
     /// is below the parent of a recovery, whose start need not list every abandoned block.
     fn may_be_off_chain(&self, verifier: &FinalityVerifier) -> bool {
         verifier.is_retired(self.summary.epoch)
-            || (self.summary.epoch < verifier.latest_epoch().number()
-                && verifier.iter_starts().any(|approved| {
+            || verifier
+                .iter_starts_after(self.summary.epoch)
+                .any(|approved| {
                     approved.start.reason == StartReason::Recovery
                         && self.summary.height < approved.start.parent_height
-                }))
+                })
     }
 
     /// Whether the two blocks cannot be on one chain.

@@ -65,9 +65,10 @@ impl DroppedHistory {
             comparison.compare_index(source_index).await?;
         }
         let mut dropped = comparison.dropped;
-        // A progress marker shows that blocks existed, even if their objects are damaged.
+        // A progress marker or an epoch start shows that blocks existed, even if they are lost.
         let tip_heights = (branches.iter().map(|branch| branch.tip.height))
-            .chain(kept.sources.archive_progress.iter().copied());
+            .chain(kept.sources.archive_progress.iter().copied())
+            .chain([kept.sources.finality.latest_epoch().parent_height]);
         for height in state.height + 1..=tip_heights.max().unwrap_or(0) {
             if (dropped.range((height, None)..(height + 1, None)).next()).is_none() {
                 dropped.insert((height, None), DroppedBlock::new(height, None));

@@ -12,7 +12,8 @@ use rubicon_master::{BlockSummary, FinalityVerifier};
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store, StoreConfig};
 use rubicon_types::{
-    ApprovedEpochStart, Epoch, EpochStart, Genesis, ShardSet, StartReason, decode, encode,
+    ApprovedEpochStart, Epoch, EpochConfig, EpochStart, Genesis, ShardSet, StartReason, decode,
+    encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -107,7 +108,7 @@ impl Plan {
         (candidate.dropped)
             .write_payments(candidate.branch.sources, directory)
             .await?;
-        let mut start = create_start(previous, candidate);
+        let mut start = create_start(finality, candidate);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;
@@ -156,7 +157,7 @@ impl Plan {
             "the dropped_blocks of an upgrade must be empty"
         );
         ensure!(
-            *start.config == previous.config.create_successor(),
+            *start.config == create_config(&finality, start.parent_height),
             "the plan changes the configuration of epoch {}",
             previous.number()
         );
@@ -229,14 +230,28 @@ pub(crate) fn create_store(
     .0)
 }
 
+/// The configuration of an epoch that follows the master block at `parent_height`. If that undoes
+/// a change of members, the members are those of the parent's state.
+fn create_config(finality: &FinalityVerifier, parent_height: u64) -> EpochConfig {
+    let latest = finality.latest_epoch().config.create_successor();
+    EpochConfig {
+        epoch: latest.epoch,
+        protocol_version: latest.protocol_version,
+        ..(finality
+            .find_epoch_at(parent_height.saturating_add(1))
+            .config)
+            .create_successor()
+    }
+}
+
 fn create_start(
-    previous: &Epoch,
+    finality: &FinalityVerifier,
     Candidate { state, dropped, .. }: &Candidate<impl Recoverable>,
 ) -> EpochStart {
     EpochStart {
-        previous_id: previous.id,
+        previous_id: finality.latest_epoch().id,
         reason: StartReason::Recovery,
-        config: Arc::new(previous.config.create_successor()),
+        config: Arc::new(create_config(finality, state.height)),
         parent_height: state.height,
         parent_hash: state.block_hash,
         dropped_blocks: dropped.list_abandoned_hashes(),

@@ -1,6 +1,6 @@
 //! Finds the branches of the final chain, how far each can be restored, and what choosing it drops.
 
-use std::sync::Arc;
+use std::{ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_engine::Application;
@@ -15,8 +15,7 @@ use crate::{
     loss::{DroppedHistory, Loss},
 };
 
-const START_HINT: &str =
-    "no recovery undoes an epoch start that a source holds (see \"Limits\" in docs/recovery.md)";
+const START_HINT: &str = "a source holds that start (see \"Limits\" in docs/recovery.md)";
 
 /// What the sources hold.
 #[derive(Debug, Serialize)]
@@ -121,8 +120,10 @@ impl<'a, A: Application> Survey<'a, A> {
             .iter()
             .any(|branch| sources.finality.is_dropped(&branch.tip));
         let mut candidates = Vec::new();
-        for branch in &branches {
-            let (state, missing_data) = find_restorable_state(branch).await?;
+        for (branch, (state, missing_data)) in branches
+            .iter()
+            .zip(find_restorable_states(sources, &branches).await?)
+        {
             let mut entry = BranchReport {
                 tip: (&branch.tip).into(),
                 restorable: None,
@@ -256,11 +257,34 @@ async fn detect_fork<A: Application>(branches: &[Branch<'_, A>]) -> Result<bool>
     Ok(false)
 }
 
-/// Also returns what is missing for each later state.
-async fn find_restorable_state<A: Application>(
-    branch: &Branch<'_, A>,
-) -> Result<(Option<Arc<MasterState>>, Vec<String>)> {
-    // Clients rely on an approved epoch start, so no recovery goes back beyond one.
+/// A branch's newest restorable state, and what is missing for each later one.
+type RestorableState = (Option<Arc<MasterState>>, Vec<String>);
+
+/// Goes below the parent of the latest epoch only if no branch can continue from there.
+async fn find_restorable_states<A: Application>(
+    sources: &Sources<A>,
+    branches: &[Branch<'_, A>],
+) -> Result<Vec<RestorableState>> {
+    let epoch = sources.finality.latest_epoch();
+    let mut states = Vec::new();
+    for branch in branches {
+        states.push(find_restorable_state(branch).await?);
+    }
+    if epoch.parent_height > 1 && states.iter().all(|(state, _)| state.is_none()) {
+        // No recovery undoes the migration from protocol version 1.
+        let migration = (sources.finality.get_epoch(1)).map_or(0, |epoch| epoch.parent_height);
+        for (branch, (state, missing_data)) in branches.iter().zip(&mut states) {
+            if !sources.finality.is_dropped(&branch.tip) {
+                let heights = migration.max(1)..=branch.tip.height.min(epoch.parent_height - 1);
+                *state = search_states(branch, heights, missing_data).await?;
+            }
+        }
+    }
+    Ok(states)
+}
+
+/// Searches the states from the parent of the latest epoch.
+async fn find_restorable_state<A: Application>(branch: &Branch<'_, A>) -> Result<RestorableState> {
     let finality = &branch.sources.finality;
     let epoch = finality.latest_epoch();
     let (number, min_height) = (epoch.number(), epoch.parent_height.max(1));
@@ -274,26 +298,38 @@ async fn find_restorable_state<A: Application>(
         }
         height = min_height;
     }
-    while height >= min_height {
-        let state = branch.compute_state(height).await?;
-        if state.height < height {
-            missing_data.push(format!(
-                "no surviving checkpoint leads to master block {height}"
-            ));
-            height = state.height;
-            continue;
-        }
-        let Err(error) = Assembly::verify(branch, &state).await else {
-            return Ok((Some(state), missing_data));
-        };
-        let missing = error.downcast::<MissingData>()?;
-        height = missing.master_height.saturating_sub(1);
-        missing_data.push(missing.to_string());
-    }
-    if epoch.parent_height > 0 {
+    let state = search_states(branch, min_height..=height, &mut missing_data).await?;
+    if state.is_none() && epoch.parent_height > 0 {
         missing_data.push(format!(
-            "a complete state from master block {min_height} on, where epoch {number} started; {START_HINT}"
+            "a complete state from master block {min_height} on, where epoch {number} started; an older state undoes that start"
         ));
     }
-    Ok((None, missing_data))
+    Ok((state, missing_data))
+}
+
+/// The newest complete state at `heights`. Adds what each later one lacks to `missing_data`.
+async fn search_states<A: Application>(
+    branch: &Branch<'_, A>,
+    heights: RangeInclusive<u64>,
+    missing_data: &mut Vec<String>,
+) -> Result<Option<Arc<MasterState>>> {
+    let (min_height, mut height) = heights.into_inner();
+    while height >= min_height {
+        let state = branch.compute_state(height).await?;
+        let reason = if state.height < height {
+            let reason = format!("no surviving checkpoint leads to master block {height}");
+            height = state.height;
+            reason
+        } else if let Err(error) = Assembly::verify(branch, &state).await {
+            let missing = error.downcast::<MissingData>()?;
+            height = missing.master_height.saturating_sub(1);
+            missing.to_string()
+        } else {
+            return Ok(Some(state));
+        };
+        if !missing_data.contains(&reason) {
+            missing_data.push(reason);
+        }
+    }
+    Ok(None)
 }

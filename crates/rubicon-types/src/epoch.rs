@@ -184,7 +184,8 @@ impl EpochStart {
                 previous.id
             ));
         }
-        if self.parent_height < previous.parent_height
+        // A recovery may go back further, if no state of the previous epoch has survived.
+        if (self.parent_height < previous.parent_height && self.reason != StartReason::Recovery)
             || (self.parent_height == previous.parent_height
                 && self.parent_hash != previous.parent_hash)
         {

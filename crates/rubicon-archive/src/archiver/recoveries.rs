@@ -37,6 +37,7 @@ impl<A: Application> Archiver<A> {
             if approved.start.reason == StartReason::Recovery
                 && number > self.status.borrow().checked_epoch
                 && let Some(epoch) = reader.verifier().get_epoch(number)
+                && !reader.verifier().is_undone(epoch)
             {
                 let start = reader
                     .archive()

@@ -72,9 +72,20 @@ pub fn print_approval(plan: &Plan, consequence: &str) {
     );
 }
 
-fn describe_plan(Plan { start, .. }: &Plan) -> String {
+fn describe_plan(
+    Plan {
+        start, previous, ..
+    }: &Plan,
+) -> String {
+    let warning = match start.parent_height < previous.parent_height {
+        true => format!(
+            " (this undoes the start of epoch {}, with any change of members)",
+            previous.number()
+        ),
+        false => String::new(),
+    };
     format!(
-        "epoch {} with id {}, after master block {}",
+        "epoch {} with id {}, after master block {}{warning}",
         start.config.epoch,
         start.hash(),
         start.parent_height

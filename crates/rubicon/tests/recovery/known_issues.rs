@@ -120,62 +120,6 @@ fn list_of_dropped_payments_cannot_change_after_the_approval() {
     );
 }
 
-/// Returns a stopped chain whose archive has the start of epoch 2, but only older blocks than its parent.
-fn create_archive_without_a_parent(seed: u64, start_epoch: impl FnOnce(&Chain)) -> Chain {
-    let (chain, payer, payee) = start_chain(seed);
-    let get_archived_height =
-        || find_source(&chain.inspect_sources(), "archive")["tip"]["height"].as_u64();
-    wait_until("a block is archived", || get_archived_height() > Some(0));
-    chain.supervisor().stop_all().unwrap();
-    let run_script = |script| {
-        let status = Command::new("sh")
-            .args(["-c", script])
-            .current_dir(chain.get_path(""))
-            .status();
-        assert!(status.unwrap().success());
-    };
-    run_script("cp -a archive backup");
-    chain.start_all();
-    chain.settle_payment(payer, payee, 20);
-    start_epoch(&chain);
-    chain.settle_payment(payer, payee, 300);
-    let chain_id = chain.deployment().genesis.compute_chain_id();
-    let [source, destination] =
-        ["archive", "backup"].map(|name| chain.get_path(format!("{name}/{chain_id}/epoch-2")));
-    wait_until("the start is archived", || source.join("start").exists());
-    chain.supervisor().stop_all().unwrap();
-    chain.wipe_disks(
-        &[
-            chain.list_all_replicas(),
-            chain.list_nodes(RoleKind::Indexer),
-        ]
-        .concat(),
-    );
-    assert!(can_restore_backup(&chain));
-    fs::create_dir(&destination).unwrap();
-    fs::copy(source.join("start"), destination.join("start")).unwrap();
-    chain
-}
-
-fn can_restore_backup(chain: &Chain) -> bool {
-    let report = chain.run_command("recover inspect --archive backup");
-    assert!(report.contains("restores to:"), "{report}");
-    !report.contains("restores to: nothing")
-}
-
-/// known-23, operations-12: a recovery never goes below a reconfiguration's start that a source holds.
-#[test]
-#[should_panic(expected = "an epoch start ahead of the archived blocks prevents any recovery")]
-fn archive_restores_although_an_epoch_start_is_ahead_of_its_blocks() {
-    let is_restorable = can_restore_backup(&create_archive_without_a_parent(24, |chain| {
-        chain.run_client("reconfigure --deployment . --collators 0=1,0");
-    }));
-    assert!(
-        is_restorable,
-        "an epoch start ahead of the archived blocks prevents any recovery"
-    );
-}
-
 /// upgrade-6: a gateway learns of new collators only from the collators and indexers that it knows.
 #[test]
 #[should_panic(expected = "a gateway that missed the replacement of every collator is unready")]

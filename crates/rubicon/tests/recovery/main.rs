@@ -8,6 +8,7 @@ mod epochs;
 mod known_issues;
 mod loss;
 mod sources;
+mod undone_epochs;
 
 use std::{fs, time::Duration};
 
