@@ -104,6 +104,9 @@ class AnswerChecker:
         first = self.final_answers.setdefault(event["id"], event)
         statuses = {first["answer"]["status"], event["answer"]["status"]}
         is_stable = len(statuses) == 1 or {"debited"} < statuses < set(DEBITED_STATUSES)
+        # Release 0.3.0 called a bounced payment `settled`. `check_truth` verifies both answers.
+        flags = [bool(each["answer"].get("is_credit_unproved")) for each in (first, event)]
+        is_stable |= statuses == {"settled", "bounced"} and flags == [False, True]
         self.require(is_stable, "answer_changed", first, "then", event)
         if first["answer"]["status"] == "debited":
             self.final_answers[event["id"]] = event
@@ -154,12 +157,14 @@ class AnswerChecker:
         """Requires `answer` to name exactly the transfers that their recipients did not take."""
         bounces = (credit for credit in credits if credit.outcome == "bounced")
         expected = sorted(credit.emitted_lt - debit.lt - 1 for credit in bounces)
-        if is_version_1(debit.block):
+        is_unproved = bool(answer.get("is_credit_unproved"))
+        if is_version_1(debit.block) and not is_unproved:
+            # Release 0.3.0 has no status `bounced`.
             is_true = answer["status"] == "settled"
         else:
             is_true = answer["status"] == ("bounced" if expected else "settled")
             is_true &= answer.get("bounced_transfers", []) == expected
-            is_true &= not answer.get("is_credit_unproved")
+            is_true &= is_unproved == is_version_1(debit.block)
         self.require(is_true, "bounce_false", debit.payment_id, answer, "expected", expected)
 
     def check_expectations(self) -> None:
@@ -172,7 +177,7 @@ class AnswerChecker:
             if event["expected"]:
                 expected, entries = event["expected"], self.ledger.by_payment.get(payment_id)
                 if entries and is_version_1(entries[0].block):
-                    expected = [status.replace("bounced", "settled") for status in expected]
+                    expected = [*expected, "settled"] if "bounced" in expected else expected
                 is_expected = statuses and statuses[0] in expected
                 self.require(is_expected, "unexpected_result", statuses, event)
             else:

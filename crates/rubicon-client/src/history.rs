@@ -94,15 +94,24 @@ impl Client {
     /// Follows a payment through every credit, forward and bounce, across indexers. Its `result`
     /// comes from [`get_status`](Self::get_status).
     pub async fn get_trace(&self, request: &GetTraceRequest) -> Result<PaymentTrace, ClientError> {
-        let mut trace = self.find_trace(request).await?;
-        if self.is_direct() {
-            self.complete_trace(request, &mut trace).await?;
-        }
+        let mut trace = self.fetch_trace(request).await?;
         let locator = PaymentLocator {
             id: request.id.clone(),
             hint: trace.result.map(|result| Hint::Shard(result.shard)),
         };
         trace.result = Some(self.get_status(&locator).await?);
+        Ok(trace)
+    }
+
+    /// Like [`get_trace`](Self::get_trace), with the server's unverified `result`.
+    pub(crate) async fn fetch_trace(
+        &self,
+        request: &GetTraceRequest,
+    ) -> Result<PaymentTrace, ClientError> {
+        let mut trace = self.find_trace(request).await?;
+        if self.is_direct() {
+            self.complete_trace(request, &mut trace).await?;
+        }
         Ok(trace)
     }
 

@@ -41,6 +41,7 @@ pub mod statement_text;
 mod status;
 mod stream;
 mod subscription;
+mod v1_credits;
 
 pub use bytes::Bytes;
 pub use checkpoint::Checkpoint;

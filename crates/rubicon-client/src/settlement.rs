@@ -32,7 +32,10 @@ type QueryAnswer = (CreditQuery, Option<(Vec<u64>, u64)>);
 /// Waits for the credits of debited payments, each with the caller's token `T`.
 pub(crate) struct Settler<T> {
     client: Client,
-    tracker: CreditTracker<T>,
+    /// Each token has its payment if protocol version 1 debited that.
+    tracker: CreditTracker<(T, Option<Box<SignedPayment>>)>,
+    /// The payments of version 1 whose credits have been executed.
+    v1_decisions: FuturesUnordered<BoxFuture<'static, (T, PaymentResult)>>,
     /// Opened with the first debit.
     states: Option<StateWatch>,
     queries: FuturesUnordered<BoxFuture<'static, QueryAnswer>>,
@@ -40,10 +43,11 @@ pub(crate) struct Settler<T> {
     epoch: u32,
 }
 
-impl<T> Settler<T> {
+impl<T: Send + 'static> Settler<T> {
     pub fn new(client: Client) -> Self {
         Self {
             tracker: CreditTracker::new(client.shard_count()),
+            v1_decisions: FuturesUnordered::new(),
             states: None,
             queries: FuturesUnordered::new(),
             epoch: 0,
@@ -52,7 +56,7 @@ impl<T> Settler<T> {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.tracker.is_empty()
+        self.tracker.is_empty() && self.v1_decisions.is_empty()
     }
 
     /// Adds `payment` with the `DEBITED` result that was just proved.
@@ -60,7 +64,9 @@ impl<T> Settler<T> {
         if self.tracker.is_empty() {
             self.epoch = self.client.get_restart_epoch();
         }
-        self.tracker.add_debit(token, payment, debited);
+        let v1_payment = (debited.logical_time == 0).then(|| Box::new(payment.clone()));
+        self.tracker
+            .add_debit((token, v1_payment), payment, debited);
         // The current state may already show the credits of a resent payment.
         self.states
             .get_or_insert_with(|| self.client.watch_states())
@@ -70,24 +76,27 @@ impl<T> Settler<T> {
     /// Waits for at least one result. Cancel-safe.
     pub async fn receive_results(&mut self) -> Vec<(T, PaymentResult)> {
         loop {
-            let results = self.tracker.take_results();
+            let results = self.take_results();
             if !results.is_empty() {
                 return results;
             }
             let Some(states) = self.states.as_mut().filter(|_| !self.tracker.is_empty()) else {
-                return std::future::pending().await;
+                return match self.v1_decisions.next().await {
+                    Some(decision) => vec![decision],
+                    None => std::future::pending().await,
+                };
             };
             let event = tokio::select! {
+                Some(decision) = self.v1_decisions.next() => return vec![decision],
                 state = states.receive_state() => Ok(state),
                 Some(answer) = self.queries.next() => Err(answer),
             };
             if self.epoch != self.client.get_restart_epoch() {
                 // A recovery may have dropped the debits' blocks, so they must be proved again.
-                let tokens = std::mem::replace(self, Self::new(self.client.clone()))
-                    .tracker
-                    .into_undecided();
-                return tokens
-                    .map(|token| (token, PaymentResult::report_unproved()))
+                let previous = std::mem::replace(self, Self::new(self.client.clone()));
+                self.v1_decisions = previous.v1_decisions;
+                return (previous.tracker.into_undecided())
+                    .map(|(token, _)| (token, PaymentResult::report_unproved()))
                     .collect();
             }
             match event {
@@ -95,6 +104,23 @@ impl<T> Settler<T> {
                 Err(answer) => self.apply_answer(answer),
             }
         }
+    }
+
+    /// Takes the tracker's results, except those that still need a trace.
+    fn take_results(&mut self) -> Vec<(T, PaymentResult)> {
+        let results = self.tracker.take_results().into_iter();
+        let select =
+            |((token, v1_payment), result): ((T, Option<Box<SignedPayment>>), PaymentResult)| {
+                let Some(payment) = v1_payment.filter(|_| result.is_credit_unproved) else {
+                    return Some((token, result));
+                };
+                let client = self.client.clone();
+                self.v1_decisions.push(Box::pin(async move {
+                    (token, client.decide_v1_credits(&payment, result).await)
+                }));
+                None
+            };
+        results.filter_map(select).collect()
     }
 
     fn apply_state(&mut self, state: &Arc<MasterState>) {
@@ -185,15 +211,17 @@ impl Client {
             while let Some(answer) = settler.queries.next().await {
                 settler.apply_answer(answer);
             }
+            match settler.take_results().pop() {
+                None => settler.v1_decisions.next().await,
+                decision => decision,
+            }
         };
-        if timeout(PROOF_TIMEOUT, answer_queries).await.is_err() {
-            decided.set_reason(Reason::Unavailable);
+        match timeout(PROOF_TIMEOUT, answer_queries).await {
+            Ok(Some(((), result))) => return result,
+            Ok(None) => {}
+            Err(_) => decided.set_reason(Reason::Unavailable),
         }
-        settler
-            .tracker
-            .take_results()
-            .pop()
-            .map_or(decided, |((), result)| result)
+        decided
     }
 
     /// Fetches and verifies the proof of which credits of one block their recipients took.

@@ -32,8 +32,8 @@ fn version_1_receipts_verify_with_an_unproved_credit() {
     let genesis = read_v1_fixture("chain/genesis.json");
     let verify_v1 = |name| verify_file(&genesis, &read_v1_fixture(&format!("proofs/{name}.json")));
     for (name, expected) in [
-        ("settled", ("settled", true)),
-        ("bounced", ("settled", true)),
+        ("settled", ("debited", true)),
+        ("bounced", ("debited", true)),
         ("failed", ("failed", false)),
     ] {
         let Claim::Receipt {

@@ -5,37 +5,13 @@ mod common;
 use std::{
     fs,
     io::{BufRead, BufReader},
-    process::{Command, Stdio},
+    process::Stdio,
 };
 
 use common::{create_command, create_local_options, parse_json, run_command};
 use rubicon_deploy::{ChainSpec, LocalCluster, PortReservations};
 use rubicon_types::derive_account_key;
 use tempfile::tempdir;
-
-/// known-13: a version 1 header lists no bounces.
-#[test]
-#[should_panic(expected = "a bounced payment of version 1 verifies as settled")]
-fn bounced_payment_of_version_1_is_not_settled() {
-    let directory = tempdir().unwrap();
-    let fixture = concat!(
-        env!("CARGO_MANIFEST_DIR"),
-        "/tests/fixtures/chain-0.3.0.tar.gz"
-    );
-    let status = Command::new("tar")
-        .args(["-xzf", fixture, "chain/genesis.json", "proofs/bounced.json"])
-        .current_dir(&directory)
-        .status();
-    assert!(status.unwrap().success());
-    let report = run_command(
-        directory.path(),
-        "verify proofs/bounced.json --genesis chain/genesis.json",
-    );
-    assert!(
-        !report.contains("is settled"),
-        "a bounced payment of version 1 verifies as settled: {report}"
-    );
-}
 
 /// known-25: a joining process opens its admin port only after its admission.
 #[test]

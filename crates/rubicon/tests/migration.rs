@@ -168,16 +168,11 @@ impl Fixture {
         let client = runtime
             .block_on(Client::connect(&self.get_gateway_url()))
             .unwrap();
-        // Version 1 cannot prove a bounce.
-        let bounce_status = match self.epoch {
-            0 => PaymentStatus::Settled,
-            _ => PaymentStatus::Bounced,
-        };
         for (name, expected) in [
             ("settled", PaymentStatus::Settled),
             ("failed", PaymentStatus::Failed),
             ("in_flight", PaymentStatus::Settled),
-            ("in_flight_bounce", bounce_status),
+            ("in_flight_bounce", PaymentStatus::Bounced),
             ("in_flight_forward", PaymentStatus::Settled),
             ("in_open_range", PaymentStatus::Settled),
         ] {
@@ -190,7 +185,7 @@ impl Fixture {
             assert_eq!(result.status(), expected, "{name}: {result:?}");
             assert_eq!(
                 result.is_credit_unproved,
-                self.epoch == 0 && expected == PaymentStatus::Settled,
+                self.epoch == 0 && expected != PaymentStatus::Failed,
                 "{name}"
             );
             // A new client learns of epoch 1 only after it has proved the debit.
@@ -387,4 +382,26 @@ fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
     fixture.check_blocks();
     fixture.check_new_payment("1006007");
     assert!(!fixture.is_upgrade_requested());
+}
+
+#[test]
+fn bounced_payment_of_version_1_is_not_settled() {
+    let directory = TempDir::new().unwrap();
+    let fixture = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/chain-0.3.0.tar.gz"
+    );
+    let status = Command::new("tar")
+        .args(["-xzf", fixture, "chain/genesis.json", "proofs/bounced.json"])
+        .current_dir(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    let report = run_command(
+        directory.path(),
+        "verify proofs/bounced.json --genesis chain/genesis.json",
+    );
+    assert!(
+        !report.contains("is settled"),
+        "a bounced payment of version 1 verifies as settled: {report}"
+    );
 }

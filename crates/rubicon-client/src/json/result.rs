@@ -139,7 +139,7 @@ fn describe_status(result: &PaymentResult) -> &'static str {
         }
         PaymentStatus::Debited => "the debit is final, and the credits will follow",
         PaymentStatus::Settled if result.is_credit_unproved => {
-            "every credit was executed, but protocol version 1 cannot prove that none bounced"
+            "an indexer reports that every credit arrived, which protocol version 1 cannot prove"
         }
         PaymentStatus::Settled => "the payment is final, and its transfers, if any, have arrived",
         PaymentStatus::Bounced => {

@@ -75,7 +75,9 @@ impl Client {
             );
             return Err(ClientError::new(Code::OutOfRange, message));
         }
-        if status.status() != PaymentStatus::Debited {
+        // The evidence of version 1 would show a bounced payment as settled.
+        let is_v1_bounce = status.is_credit_unproved && status.status() == PaymentStatus::Bounced;
+        if status.status() != PaymentStatus::Debited && !is_v1_bounce {
             let mut tracker = self.verifier().track_credits(&payment, &result);
             let shards = ShardSet::all(self.shard_count());
             queries.extend(shards.iter().flat_map(|shard| tracker.take_queries(shard)));

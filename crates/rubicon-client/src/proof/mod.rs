@@ -53,7 +53,7 @@ pub enum Claim {
         /// With `bounced`: the indexes of the transfers that were returned, from 0.
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         bounced_transfers: Vec<u32>,
-        /// With `settled`, for a debit under protocol version 1: a credit may have bounced.
+        /// For a debit under protocol version 1: every credit was executed, but may have bounced.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         is_credit_unproved: bool,
         /// The fee that was charged. Absent under protocol version 1, and in files of release 0.4.0.
@@ -120,7 +120,8 @@ impl Claim {
 
 impl Verifier {
     /// Succeeds only if the evidence of `proof` shows every one of its other fields. Returns its
-    /// claim, with the `fee` and `is_credit_unproved` that an earlier release's receipt lacks.
+    /// claim, with the `fee` and `is_credit_unproved` that an earlier release's receipt lacks. A claim
+    /// with `is_credit_unproved` has the status `debited`, which is all that its evidence shows.
     pub fn verify_proof(&self, proof: &Proof) -> Result<Claim, ProofError> {
         check_condition(proof.chain_id == self.chain_id, || {
             format!(
@@ -163,6 +164,14 @@ impl Verifier {
             (&derived.claim, derived.block) == (&claim, proof.block),
             || "the claim differs from what the evidence shows".to_owned(),
         )?;
+        if let Claim::Receipt {
+            status,
+            is_credit_unproved: true,
+            ..
+        } = &mut claim
+        {
+            *status = PaymentStatus::Debited.to_name();
+        }
         Ok(claim)
     }
 
