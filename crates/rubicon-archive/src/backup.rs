@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use rubicon_types::ApprovedEpochStart;
+use rubicon_types::{ApprovedEpochStart, EpochStart};
 
 use crate::{
     Archive, ArchiveError, Result,
@@ -66,12 +66,40 @@ impl Archive {
     async fn compare_epoch_start(&self, backup: &Self, name: &str) -> Result<()> {
         let own = ignore_invalid(self.read_value::<ApprovedEpochStart>(name).await)?;
         let other = ignore_invalid(backup.read_value::<ApprovedEpochStart>(name).await)?;
-        match own.zip(other) {
-            Some((own, other)) if own.start != other.start => Err(ArchiveError::Conflict(format!(
-                "the backup's {name} is another epoch start"
-            ))),
+        match (own, other) {
+            (Some(own), Some(other)) if own.start != other.start => Err(ArchiveError::Conflict(
+                format!("the backup's {name} is another epoch start"),
+            )),
+            (None, Some(other)) => self.check_added_start(backup, &other.start).await,
             _ => Ok(()),
         }
+    }
+
+    /// Fails if adding `start` would drop master blocks of this archive that `backup` never had.
+    async fn check_added_start(&self, backup: &Self, start: &EpochStart) -> Result<()> {
+        let names = self.list_directories("").await?;
+        let epochs =
+            BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch_directory(name)));
+        for &epoch in epochs.iter().rev() {
+            let directories = self.list_master_directories(epoch).await?;
+            let Some(tip) = read_nearest_state(&directories, u64::MAX).await? else {
+                continue;
+            };
+            let reader = StreamReader::new(Stream::new(backup, epoch, MASTER_STREAM));
+            let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
+            if tip.config.epoch < start.config.epoch
+                && tip.height > start.parent_height
+                && ignore_invalid(reader.find_entry(tip.height, select).await)?.is_none()
+            {
+                return Err(ArchiveError::Conflict(format!(
+                    "the backup's epoch {} starts after master block {}, but epoch {} of the archive \
+                     continues to {}, so nothing was restored; use a backup from before that start",
+                    start.config.epoch, start.parent_height, tip.config.epoch, tip.height
+                )));
+            }
+            break;
+        }
+        Ok(())
     }
 
     /// Fails if the two archives hold different branches in the directory of `epoch`.

@@ -224,3 +224,27 @@ async fn backup_of_another_branch_is_refused() {
         }
     }
 }
+
+#[tokio::test]
+async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had() {
+    // The recovery keeps 4 blocks, and the backup has 6.
+    for (archived_count, is_accepted) in [(0, true), (3, true), (6, true), (9, false)] {
+        let [backup, live] = [(); 2].map(|()| create_reader());
+        let blocks = extend_chain(
+            backup.verifier(),
+            &MasterState::genesis(backup.genesis()),
+            600,
+            9,
+        );
+        append_blocks(&backup, 1, &blocks[..6]).await.unwrap();
+        add_recovery(&backup, &blocks[3], Vec::new());
+        backup.write_epoch_starts(0).await.unwrap();
+        append_blocks(&live, 1, &blocks[..archived_count])
+            .await
+            .unwrap();
+        let result = live.archive().restore_backup(backup.archive()).await;
+        assert_eq!(result.is_ok(), is_accepted, "{result:?}");
+        let tip = live.read_tip(false).await.unwrap().unwrap();
+        assert_eq!(tip.summary.height, if is_accepted { 4 } else { 9 });
+    }
+}
