@@ -36,7 +36,7 @@ pub(crate) fn create_directory(path: &Path) -> Result<()> {
 }
 
 /// The names in the directory at `path`; none if it is missing.
-pub(crate) fn list_directory(path: &Path) -> Result<Vec<OsString>> {
+pub fn list_directory(path: &Path) -> Result<Vec<OsString>> {
     let names = fs::read_dir(path)
         .and_then(|entries| entries.map(|entry| Ok(entry?.file_name())).collect());
     ignore_missing(names).with_context(|| format!("cannot list {}", path.display()))

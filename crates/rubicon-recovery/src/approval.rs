@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// In a plan directory, and in a deployment directory as the record of what its keys have signed.
-const APPROVALS_DIRECTORY: &str = "approvals";
+pub(crate) const APPROVALS_DIRECTORY: &str = "approvals";
 
 /// The record of the chain's epoch starts up to the last recovery that was applied on this machine.
 fn get_applied_starts_path(deployment: &Deployment) -> PathBuf {

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, iter, sync::Arc};
 
 use anyhow::Result;
-use rubicon_archive::{ArchiveError, ArchivedMasterBlock};
+use rubicon_archive::{ArchiveError, ArchiveReader, ArchivedMasterBlock};
 use rubicon_engine::Application;
 use rubicon_master::{BlockSummary, FinalMasterBlock, MasterState};
 use rubicon_types::{Hash, Header};
@@ -76,9 +76,46 @@ impl<'a, A: Application> Branch<'a, A> {
             .unwrap_or(self.tip.height)
     }
 
-    /// The height up to which the archive holds this branch, with the blocks of every shard.
-    pub fn get_archived_height(&self) -> u64 {
-        (self.sources.archive_progress.iter().copied()).fold(self.archive_height, u64::min)
+    /// The height up to which the archive holds this branch, with the blocks of every shard. The
+    /// progress markers do not show damage, so it reads each block that a data directory could replace.
+    pub async fn find_archived_height(&self) -> Result<u64> {
+        let marker_height =
+            (self.sources.archive_progress.iter().copied()).fold(self.archive_height, u64::min);
+        let mut logged_blocks =
+            Vec::from_iter((self.sources.blocks.values()).filter_map(|known| known.full.as_ref()));
+        logged_blocks.retain(|logged| logged.block.height <= marker_height);
+        logged_blocks.sort_by_key(|logged| logged.block.height);
+        for logged in logged_blocks {
+            let (height, hash) = (logged.block.height, logged.block.hash());
+            if self.read_hash(height).await? == Some(hash)
+                && !self.is_archived(height, hash).await?
+            {
+                return Ok(height - 1);
+            }
+        }
+        Ok(marker_height)
+    }
+
+    /// Whether the archive has an intact copy of that master block, and of its shard blocks.
+    async fn is_archived(&self, height: u64, hash: Hash) -> Result<bool> {
+        let check_block = async |archive: &ArchiveReader<A>| {
+            let block = archive.read_master_block(height).await?;
+            let Some(block) = block.filter(|block| block.summary.hash() == hash) else {
+                return Ok(false);
+            };
+            for header in &block.headers {
+                if archive.read_shard_block(header).await?.is_none() {
+                    return Ok(false);
+                }
+            }
+            Ok(true)
+        };
+        (self.sources)
+            .read_archive(async |archive| match check_block(archive).await {
+                Err(ArchiveError::Invalid { .. }) => Ok(false),
+                result => result,
+            })
+            .await
     }
 
     pub async fn read_hash(&self, height: u64) -> Result<Option<Hash>> {

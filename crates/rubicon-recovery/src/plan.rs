@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
 use rubicon_master::{BlockSummary, FinalityVerifier};
 use rubicon_runtime::Runtime;
-use rubicon_store::{FileDisk, Store, StoreConfig};
+use rubicon_store::{FileDisk, RETIRED_DIRECTORY_PREFIX, Store, StoreConfig};
 use rubicon_types::{
     ApprovedEpochStart, Epoch, EpochConfig, EpochStart, Genesis, ShardSet, StartReason, decode,
     encode,
@@ -18,13 +18,18 @@ use rubicon_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Choice, Recoverable, Survey, approval::reuse_nonce, assembly::Assembly, sources::check_stopped,
+    Choice, Recoverable, Sources, Survey,
+    approval::{APPROVALS_DIRECTORY, reuse_nonce},
+    assembly::Assembly,
+    sources::check_stopped,
     survey::Candidate,
 };
 
 const FORMAT_VERSION: u32 = 1;
 pub(crate) const PLAN_FILE: &str = "plan.json";
 pub(crate) const STORE_DIRECTORY: &str = "final_state";
+/// Holds the files of a plan until all are written.
+const PARTIAL_DIRECTORY: &str = "partial";
 /// In the store directory: the Borsh list of the summaries of the parent and its ancestors. With
 /// them, an approver compares blocks that are older than the plan's.
 const ANCESTORS_FILE: &str = "ancestors";
@@ -69,8 +74,10 @@ impl Plan {
         }
         let previous = finality.latest_epoch();
         check_known_members(deployment, previous)?;
-        let store_directory = directory.join(STORE_DIRECTORY);
-        files::remove_directory(&store_directory)?;
+        // An earlier plan in `directory` may be a source, so it stays until this one is complete.
+        let partial_directory = directory.join(PARTIAL_DIRECTORY);
+        files::remove_directory(&partial_directory)?;
+        let store_directory = partial_directory.join(STORE_DIRECTORY);
         let disk = FileDisk::open(&store_directory)?;
         let store = create_store(
             runtime,
@@ -84,7 +91,7 @@ impl Plan {
             previous.number(),
         );
         let shards = ShardSet::all(deployment.genesis.shard_count());
-        let archived_height = candidate.branch.get_archived_height();
+        let archived_height = candidate.branch.find_archived_height().await?;
         Assembly::write(
             &candidate.branch,
             &candidate.state,
@@ -106,13 +113,14 @@ impl Plan {
             writer.write_all(&encode(&ancestors))
         })?;
         (candidate.dropped)
-            .write_payments(candidate.branch.sources, directory)
+            .write_payments(candidate.branch.sources, &partial_directory)
             .await?;
         let mut start = create_start(finality, candidate);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;
         }
+        install_files(runtime, candidate.branch.sources, directory)?;
         Self::write_start(deployment, directory, start, finality)
     }
 
@@ -182,6 +190,43 @@ impl Plan {
     pub(crate) fn get_store_directory(&self) -> PathBuf {
         self.directory.join(STORE_DIRECTORY)
     }
+}
+
+/// Moves the partial plan in `directory` to its final paths. An earlier state that is a source, or
+/// that has approvals, may be the chain's only one, so it is renamed and not deleted.
+fn install_files(
+    runtime: &Runtime,
+    sources: &Sources<impl Recoverable>,
+    directory: &Path,
+) -> Result<()> {
+    let (partial_directory, store_directory) = (
+        directory.join(PARTIAL_DIRECTORY),
+        directory.join(STORE_DIRECTORY),
+    );
+    let rename_path = |from: &Path, to: &Path| {
+        fs::rename(from, to)
+            .with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
+    };
+    if let Ok(old_path) = store_directory.canonicalize() {
+        let is_source = (sources.directories.iter()).any(|source| {
+            source
+                .path
+                .canonicalize()
+                .is_ok_and(|path| path == old_path)
+        });
+        if is_source || directory.join(APPROVALS_DIRECTORY).exists() {
+            let name = format!(
+                "{RETIRED_DIRECTORY_PREFIX}{}",
+                runtime.read_wall_clock_us() / 1000
+            );
+            rename_path(&store_directory, &directory.join(name))?;
+        }
+    }
+    files::remove_directory(&store_directory)?;
+    for name in files::list_directory(&partial_directory)? {
+        rename_path(&partial_directory.join(&name), &directory.join(&name))?;
+    }
+    files::remove_directory(&partial_directory)
 }
 
 /// Fails unless `members.json` is absent, or shows no epoch after `previous`.

@@ -8,8 +8,10 @@ use rubicon_types::ShardId;
 use crate::{
     chain::{Chain, wait_until},
     common::parse_json,
-    find_source, list_dropped_amounts,
-    loss::archive_payment,
+    find_source,
+    known_issues::start_chain,
+    list_dropped_amounts,
+    loss::{archive_payment, list_files},
 };
 
 fn flip_bit(path: &Path) {
@@ -231,4 +233,42 @@ fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
     chain.run_command("recover apply --plan plan");
     chain.start_all();
     chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300]);
+}
+
+#[test]
+fn proposal_keeps_the_plan_that_is_its_only_source() {
+    let (chain, _, payee) = start_chain(30);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover propose --plan plan");
+    chain.wipe_disks(&chain.list_all_replicas());
+    let options = "--plan plan --no-archive --no-indexer";
+    chain.run_command(&format!(
+        "recover propose {options} --disk plan/final_state"
+    ));
+    chain.run_command(&format!("recover approve {options}"));
+    chain.run_command("recover apply --plan plan");
+    chain.start_all();
+    chain.assert_credits(payee, &[1]);
+}
+
+#[test]
+fn plan_counts_the_archive_only_up_to_its_first_damaged_block() {
+    let chain = Chain::start(ChainSpec::for_test_chain(31, 2, 1));
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    let id = chain.settle_payment(payer, payee, 1);
+    let debit_height = chain.fetch_status(&id)["master_height"].as_u64().unwrap();
+    archive_payment(&chain, 20);
+    chain.supervisor().stop_all().unwrap();
+    let propose_height = || {
+        chain.run_command("recover propose --plan plan");
+        let path = chain.get_path("plan/final_state/archived_height.json");
+        parse_json(&fs::read_to_string(path).unwrap())
+            .as_u64()
+            .unwrap()
+    };
+    assert!(propose_height() > debit_height);
+    let paths = list_files(&chain, "epoch-1/shard-0/blocks/000000000");
+    fs::write(paths.iter().min().unwrap(), "damaged").unwrap();
+    fs::remove_dir_all(paths[0].parent().unwrap().with_file_name("unique")).ok();
+    assert_eq!(propose_height(), debit_height - 1);
 }
