@@ -259,7 +259,7 @@ impl FinalityVerifier {
     }
 
     /// Whether a known epoch start excludes the block from the chain: the block is past the end of
-    /// its epoch, before its beginning, or listed as part of an abandoned fork.
+    /// its epoch, before its beginning, or on an abandoned fork, as its hash or its time shows.
     pub fn is_dropped(&self, summary: &BlockSummary) -> bool {
         (self.iter_starts()).any(|approved| drops_block(&approved.start, summary))
     }
@@ -401,7 +401,9 @@ fn drops_block(start: &EpochStart, summary: &BlockSummary) -> bool {
     }
     summary.height > start.parent_height
         || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
-        || (!start.dropped_blocks.is_empty()
+        || (start.iter_ancestor_times())
+            .any(|(height, time_ms)| height.cmp(&summary.height) != time_ms.cmp(&summary.time_ms))
+        || (!start.get_abandoned_blocks().is_empty()
             && start.dropped_blocks.binary_search(&summary.hash()).is_ok())
 }
 

@@ -4,10 +4,19 @@
 //! therefore lists an outage that the original chain lacks, and two states show that they are on
 //! different branches even when every block between them has been pruned.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::BlockSummary;
 
 /// The number of outages that a state lists.
 pub const MAX_OUTAGES: usize = 64;
+
+/// The number of evenly spaced ancestors whose times a recovery lists.
+const SAMPLE_COUNT: usize = 64;
+/// The maximum length of [`Outages::select_ancestor_times`].
+pub const MAX_ANCESTOR_TIMES: usize = 2 * MAX_OUTAGES + SAMPLE_COUNT;
 
 /// The smallest gap that the list records. The state hash depends on it.
 pub(crate) const MIN_OUTAGE_MS: u64 = 3_000;
@@ -29,6 +38,19 @@ impl Outages {
             self.0.remove(0);
         }
         self.0.push(Resumption { height, time_ms });
+    }
+
+    /// The heights and times that tell this chain from its forks. `ancestors` are consecutive, and begin
+    /// with this state's block. A fork that ran during an outage is out of order with a block next to that
+    /// outage. One that ran at the same time lags or leads, which the evenly spaced samples show.
+    pub fn select_ancestor_times(&self, ancestors: &[BlockSummary]) -> BTreeSet<(u64, u64)> {
+        let samples = (ancestors.iter()).step_by(ancestors.len().div_ceil(SAMPLE_COUNT).max(1));
+        let last_blocks = (ancestors.iter())
+            .filter(|block| self.0.iter().any(|entry| entry.height == block.height + 1));
+        (samples.chain(last_blocks))
+            .map(|block| (block.height, block.time_ms))
+            .chain(self.0.iter().map(|entry| (entry.height, entry.time_ms)))
+            .collect()
     }
 
     /// Whether every outage that ended at `height` or above is still listed.

@@ -27,6 +27,7 @@ impl Plan {
         runtime: &Runtime,
     ) -> Result<Vec<String>> {
         let starts = self.list_approved_starts()?;
+        self.check_payments_hash()?;
         check_stopped(&self.deployment)?;
         let state = self
             .verify_data(&self.open_data(application).await?)

@@ -81,6 +81,24 @@ pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Re
     files::write_json(&path, start)
 }
 
+/// A false time would drop blocks of the kept chain.
+async fn check_ancestor_times(
+    start: &EpochStart,
+    kept: &Branch<'_, impl Application>,
+    state: &MasterState,
+) -> Result<()> {
+    let outage_times = state.outages.select_ancestor_times(&[]);
+    for (height, time_ms) in start.iter_ancestor_times() {
+        ensure!(
+            outage_times.contains(&(height, time_ms))
+                || (kept.read_summary(height).await?)
+                    .is_some_and(|summary| summary.time_ms == time_ms),
+            "the plan's dropped_blocks gives master block {height} the time_ms {time_ms}, which the kept branch does not show"
+        );
+    }
+    Ok(())
+}
+
 /// Reads `key_files` or, if there are none, the validator keys of `deployment` on this machine.
 pub fn read_validator_keys(
     deployment: &Deployment,
@@ -201,7 +219,9 @@ impl Plan {
         let loss = dropped.measure_loss();
         loss.check_consent(drops_final_blocks)?;
         dropped.check_start(&self.start)?;
+        check_ancestor_times(&self.start, &chosen, state).await?;
         let unconfirmed_count = dropped.check_payments(&sources, &self.directory).await?;
+        self.check_payments_hash()?;
         Ok((loss, unconfirmed_count))
     }
 

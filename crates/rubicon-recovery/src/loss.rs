@@ -6,9 +6,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use rubicon_master::MAX_ANCESTOR_TIMES;
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS, ShardId};
 use serde::Serialize;
 
+/// The other entries are the ancestor times, the nonce and the payments hash.
+const MAX_ABANDONED_BLOCKS: usize = MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - 2;
 pub(crate) const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
 
 /// The known final history that a recovery drops.
@@ -117,14 +120,14 @@ impl DroppedHistory {
         }
     }
 
-    /// The `dropped_blocks` of the epoch start, apart from its nonce. Heights from the parent's need no entry.
+    /// The hashes in the `dropped_blocks` of the epoch start. Heights from the parent's need no entry.
     pub fn list_abandoned_hashes(&self) -> Vec<Hash> {
         let mut blocks = Vec::from_iter(self.blocks.iter());
         blocks.retain(|block| block.height < self.parent_height);
         // If not all fit, those that receipts rely on come first.
         blocks.sort_by_key(|block| block.is_known_empty());
         let hashes = blocks.iter().filter_map(|block| block.hash);
-        let mut hashes = Vec::from_iter(hashes.take(MAX_DROPPED_BLOCKS - 1));
+        let mut hashes = Vec::from_iter(hashes.take(MAX_ABANDONED_BLOCKS));
         hashes.sort();
         hashes
     }

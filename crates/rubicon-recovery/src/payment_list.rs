@@ -14,7 +14,7 @@ use rubicon_types::{Hash, ShardId};
 use serde_json::{Value, json};
 
 use crate::{
-    Recoverable, Sources,
+    Plan, Recoverable, Sources,
     loss::{DroppedBlock, DroppedHistory, MISSING_SOURCE_HINT},
     plan::STORE_DIRECTORY,
     recoverable::create_line,
@@ -25,6 +25,33 @@ const PAYMENTS_FILE: &str = "dropped_payments.jsonl";
 
 /// The codec of each shard that has dropped payments.
 type Codecs = BTreeMap<ShardId, BatchCodec>;
+
+/// The first 128 bits of a hash chain over the list in `plan_directory`. Line endings do not change it.
+pub(crate) fn hash_payments(plan_directory: &Path) -> Result<u128> {
+    let path = plan_directory.join(PAYMENTS_FILE);
+    let hash_lines = || {
+        (BufReader::new(fs::File::open(&path)?).lines()).try_fold(Hash::ZERO, |hash, line| {
+            anyhow::Ok(Hash::of_value("rubicon/dropped-payments", &(hash, line?)))
+        })
+    };
+    let hash = hash_lines().with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(u128::from_be_bytes(hash.0[..16].try_into()?))
+}
+
+impl Plan {
+    /// Fails if the list differs from the one that the start names. A plan of release 0.5.0 names none.
+    pub(crate) fn check_payments_hash(&self) -> Result<()> {
+        if let Some(expected) = self.start.get_payments_hash() {
+            let actual = hash_payments(&self.directory)?;
+            ensure!(
+                actual == expected,
+                "{} has changed since the plan was proposed: its hash is {actual:032x}; expected {expected:032x}",
+                self.directory.join(PAYMENTS_FILE).display()
+            );
+        }
+        Ok(())
+    }
+}
 
 impl DroppedHistory {
     /// Writes the list of dropped payments to `plan_directory`.

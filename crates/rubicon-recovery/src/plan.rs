@@ -21,6 +21,7 @@ use crate::{
     Choice, Recoverable, Sources, Survey,
     approval::{APPROVALS_DIRECTORY, reuse_nonce},
     assembly::Assembly,
+    payment_list::hash_payments,
     sources::check_stopped,
     survey::Candidate,
 };
@@ -116,6 +117,8 @@ impl Plan {
             .write_payments(candidate.branch.sources, &partial_directory)
             .await?;
         let mut start = create_start(finality, candidate);
+        start.set_ancestor_times(candidate.state.outages.select_ancestor_times(&ancestors));
+        start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;

@@ -16,9 +16,6 @@ const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
 
 /// The maximum length of [`EpochStart::dropped_blocks`].
 pub const MAX_DROPPED_BLOCKS: usize = 4096;
-/// Marks the entry of [`EpochStart::dropped_blocks`] that is a nonce. Finding a block whose hash
-/// starts with it takes 2^128 attempts.
-const NONCE_PREFIX: [u8; 16] = [0; 16];
 
 /// A run of master blocks under one [`EpochConfig`]. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -69,7 +66,8 @@ pub struct EpochStart {
     /// The hash of that block, or the chain id at height 0.
     pub parent_hash: Hash,
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
-    /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce) here.
+    /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce),
+    /// [payments hash](Self::set_payments_hash) and [ancestor times](Self::set_ancestor_times) here.
     pub dropped_blocks: Vec<Hash>,
 }
 
@@ -132,24 +130,6 @@ impl EpochStart {
             parent_height: self.parent_height,
             parent_hash: self.parent_hash,
         }
-    }
-
-    /// The nonce, unless the start has none.
-    pub fn get_nonce(&self) -> Option<u128> {
-        let bytes = self.dropped_blocks.first()?.0.strip_prefix(&NONCE_PREFIX)?;
-        Some(u128::from_be_bytes(bytes.try_into().ok()?))
-    }
-
-    /// Makes the id unique, so that two recoveries from one backup start different epochs.
-    pub fn set_nonce(&mut self, nonce: u128) {
-        let mut entry = Hash::ZERO;
-        entry.0[NONCE_PREFIX.len()..].copy_from_slice(&nonce.to_be_bytes());
-        self.dropped_blocks = [&[entry], self.get_abandoned_blocks()].concat();
-    }
-
-    /// The entries of `dropped_blocks` that name blocks.
-    pub fn get_abandoned_blocks(&self) -> &[Hash] {
-        &self.dropped_blocks[usize::from(self.get_nonce().is_some())..]
     }
 
     /// Signs as `validator`. The caller must approve at most one start per `previous_id`.

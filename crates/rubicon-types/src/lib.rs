@@ -27,6 +27,7 @@ mod money;
 mod monotonic;
 mod outcome_leaf;
 mod position;
+mod recovery_entries;
 mod revision;
 mod settlement;
 mod shard;

@@ -1,6 +1,6 @@
 //! Detecting final blocks that are not on one chain.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use proptest::prelude::*;
 use rubicon_master::{
@@ -43,7 +43,47 @@ pub fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
 
 /// Starts an epoch after `parent` that lists no dropped block.
 pub fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
-    let start = EpochStart {
+    start_recovery(verifier, parent, BTreeSet::new());
+}
+
+/// Starts an epoch after the last of `kept`, with the times that `rubicon recover` selects from them.
+pub fn recover_with_times(verifier: &FinalityVerifier, kept: &[ProvenBlock]) {
+    let ancestors = Vec::from_iter(kept.iter().rev().map(|block| block.summary.clone()));
+    let parent = kept.last().unwrap();
+    let outages = &parent.state.as_ref().unwrap().outages;
+    start_recovery(verifier, parent, outages.select_ancestor_times(&ancestors));
+}
+
+#[test]
+fn unlisted_abandoned_block_fails_verification() {
+    let [original, branch] = create_fork(45_000);
+    let resumed = extend_chain(&original, &[200_000, 600]);
+    let [_, concurrent] = create_fork(3_000);
+    for (kept, abandoned) in [
+        (&branch, &original),
+        (&original, &branch),
+        (&resumed, &branch),
+        (&concurrent, &original),
+        (&original, &concurrent),
+    ] {
+        let verifier = create_verifier();
+        recover_with_times(&verifier, kept);
+        let is_final = |block: &ProvenBlock| block.is_valid(&verifier);
+        assert!(kept.iter().all(is_final));
+        assert!(
+            !abandoned[10..].iter().any(is_final),
+            "an abandoned block verifies as final"
+        );
+    }
+
+    // The outages suffice, however far the fork is below the known ancestors.
+    let verifier = create_verifier();
+    recover_with_times(&verifier, &branch[99..]);
+    assert!(!original[10..].iter().any(|block| block.is_valid(&verifier)));
+}
+
+fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, times: BTreeSet<(u64, u64)>) {
+    let mut start = EpochStart {
         previous_id: verifier.latest_epoch().id,
         reason: StartReason::Recovery,
         config: Arc::new(verifier.latest_epoch().config.create_successor()),
@@ -51,6 +91,7 @@ pub fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
         parent_hash: parent.summary.hash(),
         dropped_blocks: Vec::new(),
     };
+    start.set_ancestor_times(times);
     let approvals = vec![start.approve(0, &create_validator_key(0))];
     (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
 }

@@ -7,15 +7,15 @@ use rubicon_types::{
 
 use crate::{
     fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key},
-    forks::{create_fork, create_verifier, recover_chain},
+    forks::{create_fork, create_verifier, recover_with_times},
 };
 
-/// suspected-4: below its parent, an epoch start excludes only the blocks that it lists.
+/// suspected-4: an epoch start has only samples of the kept branch, which a fork that ran at the same time can fit between.
 #[test]
 #[should_panic(expected = "an abandoned block verifies as final")]
-fn unlisted_abandoned_block_fails_verification() {
-    let ([abandoned, kept], verifier) = (create_fork(45_000), create_verifier());
-    recover_chain(&verifier, &kept[99]);
+fn concurrent_fork_between_the_listed_times_fails_verification() {
+    let ([abandoned, kept], verifier) = (create_fork(3_000), create_verifier());
+    recover_with_times(&verifier, &kept[99..]);
     let [kept_result, abandoned_result] = [&kept[30], &abandoned[30]]
         .map(|block| verifier.verify_proof(&block.summary, &block.finality));
     assert_eq!(kept_result, Ok(()));

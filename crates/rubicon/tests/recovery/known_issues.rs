@@ -23,7 +23,7 @@ pub fn start_chain(seed: u64) -> (Chain, Account, Account) {
     (chain, payer, payee)
 }
 
-fn is_successful(chain: &Chain, arguments: &str) -> bool {
+pub fn is_successful(chain: &Chain, arguments: &str) -> bool {
     create_command(&chain.get_path(""), arguments)
         .status()
         .unwrap()
@@ -90,33 +90,6 @@ fn superseded_payment_stays_void_after_a_recovery() {
     assert!(
         balance <= OPENING_BALANCE + 5000,
         "a superseded payment and its replacement both executed: {statuses:?}"
-    );
-}
-
-/// known-11: an approval does not sign `dropped_payments.jsonl`.
-#[test]
-#[should_panic(
-    expected = "a plan whose dropped_payments.jsonl changed after its approval is applied"
-)]
-fn list_of_dropped_payments_cannot_change_after_the_approval() {
-    let (chain, payer, payee) = start_chain(23);
-    chain.supervisor().stop_all().unwrap();
-    chain.run_command("recover propose --plan plan");
-    chain.run_command("recover approve --plan plan");
-    let false_line = serde_json::json!({
-        "sender": payer.address.to_string(),
-        "transfers": [{"to": payee.address.to_string(), "amount": "77"}],
-    });
-    fs::write(
-        chain.get_path("plan/dropped_payments.jsonl"),
-        format!("{false_line}\n"),
-    )
-    .unwrap();
-    let is_accepted = is_successful(&chain, "recover apply --plan plan");
-    drop(chain);
-    assert!(
-        !is_accepted,
-        "a plan whose dropped_payments.jsonl changed after its approval is applied"
     );
 }
 

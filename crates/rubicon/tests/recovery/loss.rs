@@ -3,12 +3,13 @@
 use std::{fs, path::PathBuf};
 
 use rubicon_deploy::{ChainSpec, RoleKind};
-use rubicon_types::ShardId;
+use rubicon_types::{EpochStart, Hash, ShardId};
 
 use crate::{
     chain::{Chain, wait_until},
     common::parse_json,
     find_source,
+    known_issues::{is_successful, start_chain},
 };
 
 pub fn list_files(chain: &Chain, archive_directory: &str) -> Vec<PathBuf> {
@@ -124,7 +125,21 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
         hash.as_str().unwrap()
     );
     chain.assert_refusal(approve, &expected);
-    fs::write(&plan_path, plan).unwrap();
+    let mut edited_plan = parse_json(&plan);
+    let mut start: EpochStart = serde_json::from_value(edited_plan["start"].take()).unwrap();
+    let mut write_start = |start: &EpochStart| {
+        edited_plan["start"] = serde_json::to_value(start).unwrap();
+        fs::write(&plan_path, edited_plan.to_string()).unwrap();
+    };
+    let mut misdated = start.clone();
+    misdated.set_ancestor_times(
+        start
+            .iter_ancestor_times()
+            .map(|(height, time_ms)| (height, time_ms + 1)),
+    );
+    write_start(&misdated);
+    chain.assert_refusal(approve, "which the kept branch does not show");
+    write_start(&start);
 
     let (first_line, other_lines) = list.split_once('\n').unwrap();
     let mut false_line = parse_json(first_line);
@@ -137,13 +152,46 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
         chain.assert_refusal(approve, &format!("omits the dropped {first_line}"));
     }
     fs::write(&list_path, format!("{list}{false_line}\n")).unwrap();
+    chain.assert_refusal(approve, "has changed since the plan was proposed");
+    // A dishonest proposer names the edited list.
+    let hash = (list.lines().chain([&*false_line.to_string()])).fold(Hash::ZERO, |hash, line| {
+        Hash::of_value("rubicon/dropped-payments", &(hash, line))
+    });
+    start.set_payments_hash(u128::from_be_bytes(*hash.0.first_chunk().unwrap()));
+    write_start(&start);
     let output = chain.run_command(approve);
     assert!(
         output.contains("UNCONFIRMED: no source on this machine shows 1 lines"),
         "{output}"
     );
-    fs::write(&list_path, list).unwrap();
+    // A key approves only one plan.
+    let abandon_plan = || fs::remove_dir_all(chain.get_path("approvals")).unwrap();
+    abandon_plan();
+    fs::write(&plan_path, plan).unwrap();
+    fs::write(&list_path, list.replace('\n', "\r\n")).unwrap();
     assert!(!chain.run_command(approve).contains("UNCONFIRMED"));
-    // A key approves only one plan, so this one is abandoned.
-    fs::remove_dir_all(chain.get_path("approvals")).unwrap();
+    abandon_plan();
+}
+
+#[test]
+fn list_of_dropped_payments_cannot_change_after_the_approval() {
+    let (chain, payer, payee) = start_chain(23);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover propose --plan plan");
+    chain.run_command("recover approve --plan plan");
+    let false_line = serde_json::json!({
+        "sender": payer.address.to_string(),
+        "transfers": [{"to": payee.address.to_string(), "amount": "77"}],
+    });
+    fs::write(
+        chain.get_path("plan/dropped_payments.jsonl"),
+        format!("{false_line}\n"),
+    )
+    .unwrap();
+    let is_accepted = is_successful(&chain, "recover apply --plan plan");
+    drop(chain);
+    assert!(
+        !is_accepted,
+        "a plan whose dropped_payments.jsonl changed after its approval is applied"
+    );
 }

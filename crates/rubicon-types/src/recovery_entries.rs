@@ -1,0 +1,76 @@
+//! The entries of [`EpochStart::dropped_blocks`] that name no block.
+//!
+//! Each is 15 zero bytes, a tag and a big-endian `u128`. Release 0.5.0 takes it for the hash of a
+//! block, and finding such a block takes 2^120 attempts.
+
+use crate::{EpochStart, Hash};
+
+const PREFIX: [u8; 15] = [0; 15];
+const NONCE_TAG: u8 = 0;
+const PAYMENTS_HASH_TAG: u8 = 1;
+const ANCESTOR_TIME_TAG: u8 = 2;
+
+impl EpochStart {
+    /// The nonce, unless the start has none.
+    pub fn get_nonce(&self) -> Option<u128> {
+        self.iter_values(NONCE_TAG).next()
+    }
+
+    /// Makes the id unique, so that two recoveries from one backup start different epochs.
+    pub fn set_nonce(&mut self, nonce: u128) {
+        self.set_values(NONCE_TAG, [nonce]);
+    }
+
+    /// The hash of the plan's list of dropped payments, unless the start has none.
+    pub fn get_payments_hash(&self) -> Option<u128> {
+        self.iter_values(PAYMENTS_HASH_TAG).next()
+    }
+
+    /// Makes the approvals sign the plan's list of dropped payments.
+    pub fn set_payments_hash(&mut self, hash: u128) {
+        self.set_values(PAYMENTS_HASH_TAG, [hash]);
+    }
+
+    /// The height and `time_ms` of some master blocks of the kept chain, ascending.
+    pub fn iter_ancestor_times(&self) -> impl Iterator<Item = (u64, u64)> {
+        (self.iter_values(ANCESTOR_TIME_TAG)).map(|value| ((value >> 64) as u64, value as u64))
+    }
+
+    /// Time rises strictly with height, so the start drops each block that is out of order with `times`.
+    pub fn set_ancestor_times(&mut self, times: impl IntoIterator<Item = (u64, u64)>) {
+        let values = (times.into_iter())
+            .map(|(height, time_ms)| u128::from(height) << 64 | u128::from(time_ms));
+        self.set_values(ANCESTOR_TIME_TAG, values);
+    }
+
+    /// The entries of `dropped_blocks` that name blocks.
+    pub fn get_abandoned_blocks(&self) -> &[Hash] {
+        let index = (self.dropped_blocks).partition_point(|entry| entry.0.starts_with(&PREFIX));
+        &self.dropped_blocks[index..]
+    }
+
+    fn iter_values(&self, tag: u8) -> impl Iterator<Item = u128> {
+        (self.dropped_blocks.iter().map_while(decode_entry))
+            .filter_map(move |(entry_tag, value)| (entry_tag == tag).then_some(value))
+    }
+
+    fn set_values(&mut self, tag: u8, values: impl IntoIterator<Item = u128>) {
+        let entries = &mut self.dropped_blocks;
+        entries.retain(|entry| decode_entry(entry).is_none_or(|(entry_tag, _)| entry_tag != tag));
+        entries.extend(values.into_iter().map(|value| encode_entry(tag, value)));
+        entries.sort();
+        entries.dedup();
+    }
+}
+
+fn encode_entry(tag: u8, value: u128) -> Hash {
+    let mut entry = Hash::ZERO;
+    entry.0[PREFIX.len()] = tag;
+    entry.0[PREFIX.len() + 1..].copy_from_slice(&value.to_be_bytes());
+    entry
+}
+
+fn decode_entry(entry: &Hash) -> Option<(u8, u128)> {
+    let (tag, value) = entry.0.strip_prefix(&PREFIX)?.split_first()?;
+    Some((*tag, u128::from_be_bytes(value.try_into().ok()?)))
+}
