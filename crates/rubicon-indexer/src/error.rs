@@ -11,8 +11,8 @@ use tonic::Status;
 #[derive(Debug, thiserror::Error)]
 pub enum IndexerError {
     /// The disk refused an operation.
-    #[error("cannot use data_directory: {0}")]
-    Io(io::Error),
+    #[error("cannot use data_directory")]
+    Io(#[from] io::Error),
     /// Another process has the database open.
     #[error("data_directory is locked; stop the other indexer that uses it")]
     Locked,
@@ -82,13 +82,6 @@ fn is_media_error(error: &io::Error) -> bool {
     matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
 }
 
-// `#[from]` would also make it the source, and the message would then be printed twice.
-impl From<io::Error> for IndexerError {
-    fn from(error: io::Error) -> Self {
-        Self::Io(error)
-    }
-}
-
 impl From<lsm_tree::Error> for IndexerError {
     fn from(error: lsm_tree::Error) -> Self {
         match error {
@@ -102,7 +95,23 @@ impl From<IndexerError> for Status {
     fn from(error: IndexerError) -> Self {
         match error {
             IndexerError::Request(error) => error.into(),
+            IndexerError::Io(ref cause) => Self::unavailable(format!("{error}: {cause}")),
             other => Self::unavailable(other.to_string()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::error::Error;
+
+    use super::*;
+
+    /// The process restarts itself, instead of exiting, only if it finds that cause.
+    #[test]
+    fn full_disk_is_the_source_of_a_flush_error() {
+        let error = IndexerError::from_flush_error(lsm_tree::Error::Io(Errno::NOSPC.into()));
+        let cause = error.source().and_then(|cause| cause.downcast_ref());
+        assert_eq!(cause.map(io::Error::kind), Some(io::ErrorKind::StorageFull));
     }
 }
