@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 use crate::{
     Client, ClientError, Code,
-    evidence::{CreditQuery, CreditTracker, SettlementEvidence},
+    evidence::{CreditQuery, CreditTracker, MasterPosition, SettlementEvidence},
     hedging::call_for_evidence,
     proto::{GetSettlementRequest, GetSettlementResponse, PaymentResult, PaymentStatus, Reason},
     routing::StateWatch,
@@ -197,6 +197,11 @@ impl Client {
         }
         let mut settler = Settler::new(self.clone());
         settler.add_debit((), payment, decided.clone());
+        // A state from before a recovery decides nothing.
+        position = position.max(MasterPosition {
+            epoch: settler.epoch,
+            ..MasterPosition::default()
+        });
         // If the servers withhold that state, an older one may still show the credits.
         if timeout(STATE_TIMEOUT, self.wait_for_state(position))
             .await

@@ -10,7 +10,9 @@ use rubicon_client::{
     },
 };
 use rubicon_ledger::{Action, Outcome, SignedPayment};
-use rubicon_types::{QueueKey, SecretKey, decode, encode};
+use rubicon_types::{
+    ApprovedEpochStart, EpochStart, Hash, QueueKey, SecretKey, StartReason, decode, encode,
+};
 use tonic::Status;
 
 use crate::{
@@ -359,5 +361,30 @@ async fn settled_payment_never_reads_debited() {
         fetch_status(later_height, later_height).await,
         Debited,
         "a settled payment reads debited"
+    );
+}
+
+#[tokio::test]
+async fn settled_payment_is_not_debited_while_the_state_precedes_a_recovery() {
+    let payment = create_transfers(0, 1);
+    let client = connect_after_credit(&payment, LATER_MASTER_HEIGHT, 0).await;
+    let locator = PaymentLocator::from_payment(&payment);
+    assert_eq!(client.get_status(&locator).await.unwrap().status(), Settled);
+    let previous = client.genesis().first_epoch();
+    let start = EpochStart {
+        previous_id: previous.id,
+        reason: StartReason::Recovery,
+        config: previous.config.create_successor().into(),
+        parent_height: LATER_MASTER_HEIGHT + 1,
+        parent_hash: Hash::ZERO,
+        dropped_blocks: Vec::new(),
+    };
+    let approvals = vec![start.approve(0, &get_validator_key())];
+    let starts = [ApprovedEpochStart::new(start, approvals)];
+    (client.verifier().finality().add_epoch_starts(&starts)).unwrap();
+    let result = client.get_status(&locator).await.unwrap();
+    assert_eq!(
+        (result.status(), result.reason()),
+        (Unknown, Reason::Unavailable)
     );
 }
