@@ -48,13 +48,9 @@ impl<A: Application> ArchiveReader<A> {
     pub async fn read_imported_trace(&self, header: &Header) -> Result<Option<Bytes>> {
         match header.epoch {
             IMPORT_EPOCH => {
-                self.read_shard_entry(
-                    IMPORT_EPOCH,
-                    format_trace_stream(header.shard),
-                    header.height,
-                    |_| true,
-                )
-                .await
+                let stream = format_trace_stream(header.shard);
+                let read = self.read_shard_entry(IMPORT_EPOCH, stream, header.height, |_| true);
+                self.apply_damage_policy(read.await)
             }
             _ => Ok(None),
         }

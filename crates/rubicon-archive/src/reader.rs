@@ -16,6 +16,7 @@ use tokio::sync::OnceCell;
 
 use crate::{
     Archive, ArchiveError, ArchivedMasterBlock, Result,
+    error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
     shard_blocks::{
@@ -31,14 +32,22 @@ type StreamReaders<T> = Mutex<BTreeMap<(u32, String), Arc<StreamReader<T>>>>;
 #[derive(Clone)]
 pub struct ArchiveReader<A>(Arc<ReaderState<A>>);
 
+/// What counts as missing if it is damaged. Other damage is an error.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum DamagePolicy {
+    Strict,
+    /// The damage is logged.
+    SkipBlocks,
+    SkipBlocksAndStarts,
+}
+
 struct ReaderState<A> {
     application: A,
     archive: Archive,
     genesis: Arc<Genesis>,
     chain_id: Hash,
     verifier: FinalityVerifier,
-    /// Whether a damaged epoch start or block counts as missing.
-    skips_damaged_objects: bool,
+    damage_policy: DamagePolicy,
     /// Set once the epoch starts have been read.
     epochs_read: OnceCell<()>,
     /// The last master object and latest restart epoch for which the abandoned height was read, and
@@ -56,17 +65,30 @@ impl<A: Application> ArchiveReader<A> {
     /// Creates a reader. It sends no request.
     pub fn new(application: A, archive: Archive, genesis: Arc<Genesis>) -> Self {
         let verifier = FinalityVerifier::new(&genesis);
-        Self::from_verifier(application, archive, genesis, verifier, false)
+        Self::from_verifier(
+            application,
+            archive,
+            genesis,
+            verifier,
+            DamagePolicy::Strict,
+        )
     }
 
     /// A reader that shares the epochs, but reads every object from the storage again.
     pub fn clone_without_cache(&self) -> Self {
-        self.with_damage_policy(self.0.skips_damaged_objects)
+        self.clone_with_policy(self.0.damage_policy)
     }
 
     /// Like [`Self::clone_without_cache`]. With `skips_damaged_objects`, a damaged epoch start or
     /// block counts as missing, so a search continues past it.
     pub fn with_damage_policy(&self, skips_damaged_objects: bool) -> Self {
+        self.clone_with_policy(match skips_damaged_objects {
+            true => DamagePolicy::SkipBlocksAndStarts,
+            false => DamagePolicy::Strict,
+        })
+    }
+
+    pub(crate) fn clone_with_policy(&self, damage_policy: DamagePolicy) -> Self {
         let ReaderState {
             application,
             archive,
@@ -79,14 +101,15 @@ impl<A: Application> ArchiveReader<A> {
             archive.clone(),
             genesis.clone(),
             verifier.clone(),
-            skips_damaged_objects,
+            damage_policy,
         )
     }
 
     pub(crate) fn apply_damage_policy<T>(&self, result: Result<Option<T>>) -> Result<Option<T>> {
-        match result {
-            Err(ArchiveError::Invalid { .. }) if self.0.skips_damaged_objects => Ok(None),
-            result => result,
+        match (self.0.damage_policy, result) {
+            (DamagePolicy::SkipBlocks, result) => ignore_invalid(result),
+            (DamagePolicy::SkipBlocksAndStarts, Err(ArchiveError::Invalid { .. })) => Ok(None),
+            (_, result) => result,
         }
     }
 
@@ -101,7 +124,7 @@ impl<A: Application> ArchiveReader<A> {
         archive: Archive,
         genesis: Arc<Genesis>,
         verifier: FinalityVerifier,
-        skips_damaged_objects: bool,
+        damage_policy: DamagePolicy,
     ) -> Self {
         Self(Arc::new(ReaderState {
             application,
@@ -109,7 +132,7 @@ impl<A: Application> ArchiveReader<A> {
             chain_id: genesis.compute_chain_id(),
             verifier,
             genesis,
-            skips_damaged_objects,
+            damage_policy,
             epochs_read: OnceCell::new(),
             abandoned_height: Mutex::default(),
             master_streams: Mutex::default(),
@@ -136,8 +159,11 @@ impl<A: Application> ArchiveReader<A> {
     pub async fn read_epoch_starts(&self) -> Result<Vec<ApprovedEpochStart>> {
         for epoch in self.verifier().latest_epoch().number() + 1.. {
             let name = format_epoch_start_name(epoch);
-            let start = self.archive().read_value(&name).await;
-            let Some(start) = self.apply_damage_policy(start)? else {
+            let mut start = self.archive().read_value(&name).await;
+            if self.0.damage_policy == DamagePolicy::SkipBlocksAndStarts {
+                start = self.apply_damage_policy(start);
+            }
+            let Some(start) = start? else {
                 break;
             };
             self.verifier()

@@ -33,6 +33,7 @@ use crate::{
     import::IMPORT_EPOCH,
     is_idle,
     protocol::{Answer, ArchiverReport, HistoryRequest, MasterBlocks},
+    reader::DamagePolicy,
     remote::RemoteArchive,
     storage::Backend,
 };
@@ -108,7 +109,8 @@ impl<A: Application> History<A> {
             .iter()
             .map(|_| AtomicBool::new(false))
             .collect();
-        let reader = ArchiveReader::new(application, archive, genesis);
+        let reader = ArchiveReader::new(application, archive, genesis)
+            .clone_with_policy(DamagePolicy::SkipBlocks);
         Self(Arc::new(HistorySources {
             peers: Peers::new(runtime.clone(), network, reader.verifier().clone()),
             runtime,
@@ -125,7 +127,7 @@ impl<A: Application> History<A> {
         }))
     }
 
-    /// The reader of the archive alone. Its calls do not retry.
+    /// The reader of the archive alone. Its calls do not retry, and a damaged block counts as missing.
     pub fn reader(&self) -> &ArchiveReader<A> {
         &self.0.reader
     }
