@@ -12,6 +12,7 @@ mod locator;
 mod methods;
 pub mod proto;
 pub mod response_budget;
+mod restart_epoch;
 mod summary;
 mod time;
 
@@ -21,5 +22,6 @@ pub use framing::MessageParser;
 pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
 pub use locator::{Refusal, parse_field};
 pub use methods::{METHOD_LIMITS, MethodLimits};
+pub use restart_epoch::{check_restart_epoch, create_history_request};
 pub use time::{READ_TIMEOUT, get_unix_time_ms};
 pub use tonic::Code;

@@ -72,6 +72,10 @@ impl Client {
         Ok(groups)
     }
 
+    fn create_history_request<T: Clone>(&self, message: &T) -> tonic::Request<T> {
+        rubicon_api::create_history_request(message.clone(), self.get_restart_epoch())
+    }
+
     fn list_account_indexers(&self, address: &[u8]) -> Result<Vec<Arc<Server>>, ClientError> {
         self.list_indexers(Address(parse_field("address", address)?).shard(self.shard_count()))
     }
@@ -184,7 +188,7 @@ impl Client {
     ) -> Result<PaymentTrace, ClientError> {
         call_for_best(
             servers,
-            |mut stub| async move { stub.get_trace(request.clone()).await },
+            |mut stub| async move { stub.get_trace(self.create_history_request(request)).await },
             |trace| {
                 let mut pending = trace.pending.iter();
                 (pending.any(|message| self.is_addressed_to(message, shards)))
@@ -207,7 +211,10 @@ impl Client {
         let servers = self.list_account_indexers(&request.address)?;
         call_for_best(
             &servers,
-            |mut stub| async move { stub.get_statement(request.clone()).await },
+            |mut stub| async move {
+                stub.get_statement(self.create_history_request(request))
+                    .await
+            },
             |page| measure_page_deficit(page, request.to_time_ms),
         )
         .await
@@ -219,9 +226,11 @@ impl Client {
         let servers = self.list_account_indexers(&request.address);
         // A gateway watches the heartbeats itself.
         request.send_heartbeats = self.is_direct();
+        let client = self.clone();
         Subscription::start(|output| async move {
             let (servers, mut backoff) = (servers?, Backoff::default());
             let mut watch = AccountWatch {
+                client,
                 request,
                 output,
                 last_page: None,
@@ -279,6 +288,7 @@ fn measure_page_deficit(
 }
 
 struct AccountWatch {
+    client: Client,
     /// `cursor` follows the last delivered entry.
     request: WatchAccountRequest,
     output: Output<StatementPage>,
@@ -314,7 +324,8 @@ impl AccountWatch {
         };
         let describe_silence = |_| ClientError::new(Code::Unavailable, "the indexer is silent");
         let mut stub = server.get_subscription_stub();
-        let response = timeout(silence_timeout, stub.watch_account(self.request.clone())).await;
+        let request = self.client.create_history_request(&self.request);
+        let response = timeout(silence_timeout, stub.watch_account(request)).await;
         let mut pages = response.map_err(describe_silence)??.into_inner();
         while let Some(page) = timeout(silence_timeout, pages.message())
             .await

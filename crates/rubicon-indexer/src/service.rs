@@ -83,6 +83,11 @@ impl Indexer {
         self.get_database().run_job(job).await
     }
 
+    fn check_restart_epoch<T>(&self, request: &Request<T>) -> Result<(), Status> {
+        let epoch = self.0.history.verifier().latest_restart_epoch().number();
+        rubicon_api::check_restart_epoch(request, epoch)
+    }
+
     async fn read_page(&self, request: proto::GetStatementRequest) -> Result<proto::StatementPage> {
         let cursor_time_ms = self.wait_for_cursor(&request).await?;
         self.run_read(move |reader, now_ms| reader.read_statement(&request, now_ms, cursor_time_ms))
@@ -228,6 +233,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetTraceRequest>,
     ) -> Reply<proto::PaymentTrace> {
+        self.check_restart_epoch(&request)?;
         let proto::GetTraceRequest { id, pending } = request.into_inner();
         let id = Hash(parse_field("id", &id)?);
         if !pending.is_empty() {
@@ -256,6 +262,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetStatementRequest>,
     ) -> Reply<proto::StatementPage> {
+        self.check_restart_epoch(&request)?;
         let _permit = self.0.limits.calls.acquire_permit()?;
         Ok(Response::new(self.read_page(request.into_inner()).await?))
     }
@@ -264,6 +271,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::WatchAccountRequest>,
     ) -> Reply<BoxStream<proto::StatementPage>> {
+        self.check_restart_epoch(&request)?;
         let proto::WatchAccountRequest {
             address,
             cursor,

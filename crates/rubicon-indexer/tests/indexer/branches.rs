@@ -1,15 +1,21 @@
-//! An archive that holds, or may hold, blocks that are not on the chain.
+//! An archive or indexer that holds damaged blocks, or blocks that are not on the chain.
 
-use std::{fs, path::PathBuf, sync::Arc};
+use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
+use futures::TryStreamExt;
+use rubicon_client::{
+    Code,
+    proto::{ExportBlocksRequest, rubicon_server::Rubicon},
+};
 use rubicon_indexer::{ArchiveScanner, IndexerError};
 use rubicon_types::ShardSet;
 use tempfile::tempdir;
 
 use crate::{
     chain::{MockChain, OPENING_BALANCE, SHARD_COUNT, create_transfers},
-    faults::recover_onto,
-    wait_for_balances,
+    create_statement_request,
+    faults::{read_amounts, recover_onto},
+    list_gaps, wait_for_balances,
 };
 
 async fn create_branch(amount: u64, tick_count: usize) -> MockChain {
@@ -81,4 +87,50 @@ async fn balances_do_not_come_from_an_archived_branch_that_a_recovery_abandoned(
         (page.opening_balance, page.closing_balance),
         (Some(OPENING_BALANCE), Some(OPENING_BALANCE + 20))
     );
+}
+
+#[tokio::test]
+async fn damaged_master_object_hides_only_its_own_heights() {
+    let mut chain = MockChain::start().await;
+    for _ in 0..3 {
+        chain.submit_payment(0, create_transfers(&[(1, 10)]));
+        chain.run_ticks(4);
+        chain.cluster.archive_and_prune().await;
+    }
+    chain.run_ticks(1);
+    let path = get_object_path(&chain, "epoch-1/master/000000000/000000000005");
+    fs::write(path, [1, 2, 3]).unwrap();
+    for retention in [None, Some(Duration::from_secs(3600))] {
+        let directory = tempdir().unwrap();
+        let mut config = chain.cluster.create_config(directory.path());
+        config.retention = retention;
+        let (running, client) = chain.cluster.connect_indexer(config).await;
+        let page = client
+            .get_statement(&create_statement_request(1))
+            .await
+            .unwrap();
+        assert_eq!((page.entries.len(), list_gaps(&page)[0].0), (2, 5));
+        let request = tonic::Request::new(ExportBlocksRequest::default());
+        let blocks = running.indexer.export_blocks(request).await.unwrap();
+        let result = blocks.into_inner().try_collect::<Vec<_>>().await;
+        assert_eq!(result.unwrap_err().code(), Code::OutOfRange);
+    }
+}
+
+#[tokio::test]
+async fn indexer_that_missed_a_recovery_does_not_answer_a_client_that_knows_it() {
+    let (abandoned, kept) = (create_branch(10, 8).await, create_branch(20, 4).await);
+    recover_onto(&kept, &kept, Vec::new());
+    let (mut indexers, mut servers) = (Vec::new(), Vec::new());
+    for chain in [&abandoned, &kept] {
+        let directory = tempdir().unwrap();
+        let config = chain.cluster.create_config(directory.path());
+        let mut running = chain.cluster.start_indexer(config).await;
+        servers.push(running.serve_api().await);
+        indexers.push((running, directory));
+    }
+    let client = kept.cluster.create_client(&servers);
+    let starts = kept.cluster.replica.lock().unwrap().epoch_starts.clone();
+    (client.verifier().finality().add_epoch_starts(&starts)).unwrap();
+    assert_eq!(read_amounts(&client, &[]).await.unwrap(), [20]);
 }
