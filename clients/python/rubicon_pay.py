@@ -99,7 +99,8 @@ def _read_answer(url: str, open_response: Callable[[], IO[bytes]]) -> JsonObject
 
 
 def _create_unknown_result(body: JsonObject, message: str) -> JsonObject:
-    result = {"id": body["id"], "status": "unknown", "is_debited": None, "signed_payment": body}
+    payment_id = body.get("id") or Payment.compute_id(body)
+    result = {"id": payment_id, "status": "unknown", "is_debited": None, "signed_payment": body}
     return result | {"message": message, "retry_after_ms": ERROR_RETRY_DELAY_MS}
 
 
@@ -331,25 +332,34 @@ class Payment:
 
         Raise ValueError unless its `id` is the hash of the returned fields.
         """
-        payment = cls(
+        if (computed_id := cls.compute_id(body)) != body["id"]:
+            raise ValueError(f"id is {body['id']}, but the other fields give {computed_id}")
+        return cls._decode_body(body)
+
+    @classmethod
+    def compute_id(cls, body: JsonObject) -> str:
+        """Return the id that the fields of `body` give, whatever its `id` says."""
+        signers = [entry["key"] for entry in body.get("signers", [])]
+        payment = cls._decode_body(body)
+        return str(payment._create_body(body["chain_id"], body["from"], signers)["id"])
+
+    @classmethod
+    def _decode_body(cls, body: JsonObject) -> Self:
+        reference_bytes = bytes.fromhex(body.get("reference_hex", ""))
+        return cls(
             _decode_action(body),
             int(body["sequence"]),
             int(body["expires_at_ms"]),
-            body.get("reference", ""),
+            body.get("reference") or reference_bytes.decode(errors="surrogateescape"),
             body.get("allow_gaps", False),
             int(body["max_fee"]) if "max_fee" in body else None,
             body.get("uses_key_sequence", False),
             int(body["nonce"]) if "nonce" in body else None,
         )
-        signers = [entry["key"] for entry in body.get("signers", [])]
-        computed_id = payment._create_body(body["chain_id"], body["from"], signers)["id"]
-        if computed_id != body["id"]:
-            raise ValueError(f"id is {body['id']}, but the other fields give {computed_id}")
-        return payment
 
     def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
         """Return the content that the payment id covers."""
-        reference = self.reference.encode()
+        reference = self.reference.encode(errors="surrogateescape")
         flags = [self.allow_gaps, bool(signers), self.max_fee is not None, self.uses_key_sequence]
         flags.append(self.nonce is not None)
         content = struct.pack(
@@ -672,7 +682,7 @@ class Client:
             with urllib.request.urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
                 for page in (json.loads(line[5:]) for line in response if line[:5] == b"data:"):
                     yield _check_answer(url, page)
-        except (OSError, HTTPException) as error:
+        except (OSError, HTTPException, ValueError) as error:
             raise ApiError(f"{url}: {error}") from error
         raise ApiError(f"{url}: the stream ended")
 
@@ -764,7 +774,7 @@ class Client:
 
     def collect_fees(self, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
         """Move every shard's fees to the chain's fee account, by a payment from `account`."""
-        chain = self.get_chain()
+        chain = self._fetch_sender_state(account, time.monotonic() + SUBMIT_TIMEOUT_S)
         if not chain["money"]["fee_account"]:
             raise ValueError("the chain names no fee account")
         transfers = [(get_fee_pool(shard), 1) for shard in range(chain["shard_count"])]
@@ -810,9 +820,10 @@ class Client:
                 raise ApiError(f"{self.url}{path}: the response has no {required_field}")
             return answer
 
-        state = fetch_object("/v1/chain", "fee")
-        state |= fetch_object(f"/v1/accounts/{account}?allow_stale=true", "next_sequence")
-        return state | {"time_ms": fetch_object("/v1/status", "time_ms")["time_ms"]}
+        state = fetch_object(f"/v1/accounts/{account}?allow_stale=true", "next_sequence")
+        time_ms = fetch_object("/v1/status", "time_ms")["time_ms"]
+        # Until a restarted gateway can answer those, it has only the rules of the genesis.
+        return fetch_object("/v1/chain", "fee") | state | {"time_ms": time_ms}
 
     def _sign_payment(
         self, payment: Payment, account: str, keys: Sequence[Ed25519PrivateKey]

@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import io
 import json
 import signal
 import threading
@@ -28,6 +29,7 @@ class MockGateway(ThreadingHTTPServer):
 
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), RequestHandler)
+        self.read_paths: list[str] = []
         self.paid_amounts: dict[str, int] = {}
         self.answer_read: Callable[[], Response] = lambda: (200, STATE)
         self.answer_payment: Callable[[JsonObject], Response] = self.settle_payment
@@ -48,6 +50,7 @@ class RequestHandler(BaseHTTPRequestHandler):
     server: MockGateway
 
     def do_GET(self) -> None:
+        self.server.read_paths.append(self.path)
         self.write_response(self.server.answer_read())
 
     def do_POST(self) -> None:
@@ -235,6 +238,45 @@ def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
     )
     assert first["id"] != second["id"]
     assert rubicon_pay.Payment.from_body(first).nonce == int(first["nonce"])
+
+
+def test_fee_is_read_after_a_restarted_gateway_has_a_state(gateway: MockGateway) -> None:
+    def answer_read() -> Response:
+        if gateway.read_paths[-1] != "/v1/chain":
+            return 200, {"next_sequence": 0, "time_ms": 1000}
+        has_state = set(gateway.read_paths) != {"/v1/chain"}
+        return 200, STATE | {"protocol_version": 4, "fee": "10" if has_state else "1"}
+
+    gateway.answer_read = answer_read
+    client = gateway.create_client()
+    assert client.prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)])["max_fee"] == "20"
+
+
+def test_body_without_an_id_has_a_result_after_an_error(gateway: MockGateway) -> None:
+    client = gateway.create_client()
+    body = rubicon_pay.Payment([(ADDRESS, 5)], 0, 9000).sign(client.chain_id, KEY)
+    payment_id = body.pop("id")
+    gateway.answer_payment = lambda _: (502, {"error": "unavailable", "message": "stopping"})
+    result = client.submit_payment(body, timeout_s=0)
+    assert (result["id"], result["status"]) == (payment_id, "unknown")
+
+
+def test_reference_that_is_no_text_can_be_cosigned() -> None:
+    payment = rubicon_pay.Payment([(ADDRESS, 5)], 0, 9000, "a\tb")
+    body = payment.prepare("00" * 32, ADDRESS, [ADDRESS])
+    body["reference_hex"] = body.pop("reference").encode().hex()
+    assert rubicon_pay.Payment.from_body(body) == payment
+
+
+def test_stream_that_ends_inside_an_event_raises_api_error(
+    gateway: MockGateway, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, events = gateway.create_client(), b'data: {"entries": []}\n\ndata: {"entr'
+    monkeypatch.setattr("urllib.request.urlopen", lambda *_, **__: io.BytesIO(events))
+    pages = client.watch_account(ADDRESS)
+    assert next(pages) == {"entries": []}
+    with pytest.raises(ApiError):
+        next(pages)
 
 
 def test_address_that_is_no_public_key_is_refused(gateway: MockGateway) -> None:
