@@ -20,7 +20,10 @@ use self::{
     ambiguity::{check_amount_columns, check_cell_boundaries, check_encoding},
     amount::{CurrencySource, UnknownCurrency, fetch_named_currency, parse_amount_with_default},
     records::{DELIMITERS, Record, read_records, remove_comments},
-    units::{HeaderUnit, check_units, is_currency_column, select_code, split_header_unit},
+    units::{
+        HeaderUnit, check_units, has_declared_unit, is_currency_column, select_code,
+        split_header_unit,
+    },
 };
 pub use self::{
     amount::parse_amount,
@@ -159,8 +162,10 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
         fetch_named_currency(subject, code, get_currency)?;
     }
     let column_names = Vec::from_iter(header.map(str::to_owned));
+    // Without a declared unit, the rows are in smallest units, as release 0.4.0 paid them.
+    let has_unit = has_declared_unit(records, &columns);
     let rows = map_records(records, |record| {
-        parse_row(record, &columns, schema, get_currency)
+        parse_row(record, &columns, has_unit, schema, get_currency)
     })
     .or_else(|error| check_encoding(&all_records).and(Err(error)))?;
     let ambiguity = check_encoding(&all_records)
@@ -284,6 +289,7 @@ fn map_records<T>(
 fn parse_row(
     record: &Record,
     columns: &Columns,
+    has_unit: bool,
     schema: &Schema,
     get_currency: CurrencySource<'_>,
 ) -> Result<Row> {
@@ -309,7 +315,7 @@ fn parse_row(
         recipient: parse_recipient(record.get_cell(columns.recipient))?,
         amount: parse_amount_with_default(
             record.get_cell(columns.amount),
-            select_code(record, columns, get_currency)?,
+            select_code(record, columns, get_currency)?.filter(|_| has_unit),
             schema.min_amount,
             get_currency,
         )?,

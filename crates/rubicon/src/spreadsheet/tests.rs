@@ -331,6 +331,14 @@ fn foreign_mixed_or_implied_unit_is_refused() {
 }
 
 #[test]
+fn ambiguous_file_has_the_rows_that_an_earlier_release_paid() {
+    let text = format!("to,amount,currency\n{RECIPIENT},1500,EUR");
+    let sheet = parse_sheet(text.as_bytes(), &PAYOUTS, &get_currency).unwrap();
+    assert!(sheet.ambiguity.is_some());
+    assert_eq!(sheet.rows[0].amount, 1500);
+}
+
+#[test]
 fn unreachable_api_makes_no_row_invalid() {
     let text = format!("to,amount\n{RECIPIENT},5 EUR");
     let error =

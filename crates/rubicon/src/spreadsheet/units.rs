@@ -108,6 +108,15 @@ pub fn select_code<'a>(
     })
 }
 
+/// Whether the columns declare the unit of the amounts that have no code of their own.
+pub fn has_declared_unit(records: &[Record], columns: &Columns) -> bool {
+    // Payment processors export `1500,EUR` for 15.00 EUR, and payroll programs for 1500.00 EUR.
+    let mut amounts = records.iter().map(|record| record.get_cell(columns.amount));
+    columns.header_unit.is_some()
+        || (!columns.currencies.is_empty()
+            && amounts.any(|amount| !has_code(amount) && has_fraction(amount)))
+}
+
 /// Fails if a reader could take an amount to be in another unit or currency.
 pub fn check_units(
     headings: &[Record],
@@ -119,8 +128,7 @@ pub fn check_units(
     let chain_code = currency.as_ref().map(|currency| currency.code.as_str());
     let mentions = list_currency_mentions(headings, records, columns.amount, chain_code);
     let has_own_code = |record: &&Record| has_code(record.get_cell(columns.amount));
-    let mut plain_records = records.iter().filter(|record| !has_own_code(record));
-    let plain = plain_records.clone().next();
+    let plain = records.iter().find(|record| !has_own_code(record));
     if let Some(currency) = &currency {
         let is_code_declared =
             plain.is_none() || matches!(columns.header_unit, Some(HeaderUnit::Currency(_)));
@@ -144,10 +152,9 @@ pub fn check_units(
     let (None, Some(plain)) = (&columns.header_unit, plain) else {
         return Ok(());
     };
-    // Payment processors export `1500,EUR` for 15.00 EUR, and payroll programs for 1500.00 EUR.
-    let has_column_unit = !columns.currencies.is_empty()
-        && plain_records.any(|record| has_fraction(record.get_cell(columns.amount)));
-    if has_column_unit || (currency.as_ref()).is_some_and(|currency| currency.decimals == 0) {
+    if has_declared_unit(records, columns)
+        || (currency.as_ref()).is_some_and(|currency| currency.decimals == 0)
+    {
         return Ok(());
     }
     let describe_error = |cause: &str| {
