@@ -5,7 +5,10 @@ use std::sync::Arc;
 use rubicon_master::{FinalMasterBlock, MasterState};
 use rubicon_types::{ConfigChange, EpochConfig, SignedConfigChange, decode, encode};
 
-use crate::{Client, ClientError, Code, hedging::call_any, proto::SubmitConfigChangeRequest};
+use crate::{
+    Client, ClientError, Code, hedging::call_for_best, proto::SubmitConfigChangeRequest,
+    server::Stub,
+};
 
 impl Client {
     /// The configuration in force, as of the newest master state that this client has verified.
@@ -49,11 +52,12 @@ impl Client {
         &self,
         request: &SubmitConfigChangeRequest,
     ) -> Result<(), ClientError> {
-        call_any(&self.list_master_sources(), |mut stub| async move {
-            stub.submit_config_change(request.clone()).await
-        })
-        .await
-        .map(drop)
+        let submit =
+            |mut stub: Stub| async move { stub.submit_config_change(request.clone()).await };
+        // A collator that is partitioned or Byzantine also answers with success, so every one is asked.
+        call_for_best(&self.list_master_sources(), submit, |_| Some(()))
+            .await
+            .map(drop)
     }
 
     /// Submits `signed` until a final master block includes it, and returns that block's height.

@@ -4,7 +4,11 @@ mod common;
 
 use std::fs;
 
-use common::{Devnet, create_address, parse_json, run_command, wait_until};
+use common::{
+    Devnet, TIMEOUT, create_address, create_local_options, parse_json, run_command, wait_until,
+};
+use rubicon_deploy::{ChainSpec, LocalCluster, LocalOptions};
+use rubicon_types::Role;
 use rustix::process::Signal;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -126,4 +130,32 @@ fn fee_and_limits_change_on_a_running_chain() {
     devnet.run_client("reconfigure --deployment chain --min-opening-amount 0");
     devnet.run_client(&opening);
     assert!(devnet.stop(Signal::TERM));
+}
+
+#[test]
+fn change_is_committed_while_the_first_collator_is_partitioned() {
+    let directory = TempDir::new().unwrap();
+    let options = LocalOptions {
+        enable_fault_hooks: true,
+        ..create_local_options()
+    };
+    let spec = ChainSpec::for_test_chain(1, 2, 4);
+    let cluster = LocalCluster::create(&spec, directory.path(), options).unwrap();
+    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
+    supervisor.start_all().unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    let collator = (deployment.topology.nodes.iter())
+        .find(|node| matches!(node.role, Role::Collator { index: 0 }))
+        .unwrap();
+    ureq::post(format!("http://{}/faults", collator.admin_address))
+        .content_type("application/json")
+        .send(r#"{"partitioned": true}"#)
+        .unwrap();
+
+    let url = deployment.get_gateway_url().unwrap();
+    let output = run_command(
+        &deployment.directory,
+        &format!("reconfigure --fee 5 --api {url}"),
+    );
+    assert!(output.contains("revision 1 is in force"), "{output}");
 }
