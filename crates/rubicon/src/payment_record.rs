@@ -17,7 +17,7 @@ use crate::{
     expiry_claims::ExpiryClaims,
     journal::{Attempt, FORMAT_VERSION, Journal, JournalState, Step},
     json_log::LogLocked,
-    sender_state::{SenderState, get_recovery_epoch},
+    sender_state::{SenderState, list_recovery_epochs},
     state_directory::StateDirectory,
 };
 
@@ -174,11 +174,13 @@ impl PaymentRecord {
 
     async fn plan_step(&mut self, client: &Client, options: &PayOptions) -> Result<Step> {
         let Some(last) = self.payments.last() else {
-            self.journal.record_recovery(get_recovery_epoch(client))?;
+            self.journal
+                .record_recoveries(&list_recovery_epochs(client))?;
             return Ok(Step::Sign);
         };
         let sender = SenderState::fetch(client, last.sender()).await?;
-        self.journal.record_recovery(get_recovery_epoch(client))?;
+        self.journal
+            .record_recoveries(&list_recovery_epochs(client))?;
         let can_resend = |attempt: &Attempt| {
             let payment = &self.payments[attempt.signing_index];
             sender.account.authorizes_payment(payment) && payment.max_fee() == options.max_fee

@@ -15,15 +15,15 @@ pub struct SenderState {
     pub config: EpochConfig,
 }
 
-/// The epoch of the last recovery that `client` has verified, or the default.
-pub fn get_recovery_epoch(client: &Client) -> RecoveryEpoch {
+/// The epochs of the recoveries that `client` has verified, oldest first.
+pub fn list_recovery_epochs(client: &Client) -> Vec<RecoveryEpoch> {
     (client.verifier().finality().list_epoch_starts().iter())
-        .rfind(|approved| approved.start.reason == StartReason::Recovery)
+        .filter(|approved| approved.start.reason == StartReason::Recovery)
         .map(|approved| RecoveryEpoch {
             epoch: approved.start.config.epoch,
             epoch_id: Some(approved.start.hash()),
         })
-        .unwrap_or_default()
+        .collect()
 }
 
 impl SenderState {

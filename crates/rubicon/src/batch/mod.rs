@@ -28,7 +28,7 @@ use crate::{
     journal::{BatchIdentity, Journal, JournalState},
     output::{format_table, format_time, print_warning},
     send_arguments::SessionArguments,
-    sender_state::get_recovery_epoch,
+    sender_state::list_recovery_epochs,
     spreadsheet::{MissingUnit, PAYOUTS, Row, Sheet, UncheckedUnits, read_sheet},
 };
 
@@ -147,7 +147,7 @@ impl Batch {
         let chain = arguments.api.run_command(async |client| {
             Ok((
                 client.fetch_config().await?,
-                (*client.chain_id(), get_recovery_epoch(&client)),
+                (*client.chain_id(), list_recovery_epochs(&client)),
             ))
         });
         let chain = match chain {
@@ -160,7 +160,7 @@ impl Batch {
             outcome => Some(outcome?),
         };
         let (config, position) = chain.unzip();
-        let (chain_id, recovery_epoch) = position.unzip();
+        let (chain_id, recovery_epochs) = position.unzip();
         let identity = self.compute_identity(chain_id, sender);
         let mut state = JournalState::read(
             &self.get_journal_path(),
@@ -171,7 +171,11 @@ impl Batch {
         if config.is_some() || !self.has_unchecked_units() {
             self.check_ambiguity(&state)?;
         }
-        state.apply_recovery(recovery_epoch.unwrap_or_default());
+        if let Some(epochs) = recovery_epochs {
+            for epoch in state.list_new_recoveries(&epochs)? {
+                state.apply_recovery(epoch);
+            }
+        }
         let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
             .filter(|_| state.signings.is_empty());
         let fee = config.as_ref().map(|config| config.fee);
@@ -225,7 +229,7 @@ impl Batch {
             let mut history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
             history.check_journal(journal.state(), self.is_repeat)?;
             history.record_signing(journal.state())?;
-            journal.record_recovery(get_recovery_epoch(&client))?;
+            journal.record_recoveries(&list_recovery_epochs(&client))?;
             let earlier_runs = EarlierRuns::summarize(journal.state());
             // The journal exists by now, so its path can be resolved.
             let inputs = [&self.path, &journal_path]

@@ -22,7 +22,7 @@ use crate::{
     expiry_claims::ExpiryClaims,
     journal::{Attempt, Journal, Step, Terms},
     output::print_json,
-    sender_state::{SenderState, get_recovery_epoch},
+    sender_state::{SenderState, list_recovery_epochs},
 };
 
 const PAYMENTS_PER_REQUEST: usize = 1024;
@@ -76,7 +76,7 @@ impl Payer<'_> {
         loop {
             let sender = self.fetch_sender().await?;
             self.journal
-                .record_recovery(get_recovery_epoch(self.client))?;
+                .record_recoveries(&list_recovery_epochs(self.client))?;
             let settled_count = self.journal.state().count_rows(PaymentStatus::Settled);
             self.progress.set_position(settled_count as u64);
             let plan = self.create_plan(&sender);

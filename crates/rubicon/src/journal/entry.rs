@@ -52,10 +52,10 @@ pub struct Terms {
 }
 
 /// An epoch that a recovery started. Two recoveries from one backup have the same number.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RecoveryEpoch {
     pub epoch: u32,
-    /// `None` before any recovery, and in an entry of release 0.5.0.
+    /// `None` in an entry of release 0.5.0.
     pub epoch_id: Option<Hash>,
 }
 

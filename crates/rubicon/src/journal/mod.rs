@@ -51,8 +51,8 @@ pub struct JournalState {
     identity: Option<BatchIdentity>,
     format_version: u32,
     original_signers: Vec<Address>,
-    /// The epoch of the last recovery before the results were proved.
-    recovery_epoch: RecoveryEpoch,
+    /// Every recovery that a run has seen. The results were proved after the last one.
+    recovery_epochs: Vec<RecoveryEpoch>,
     /// The number of signings by earlier runs.
     pub earlier_signing_count: usize,
     /// When a batch's first payment was signed.
@@ -126,17 +126,10 @@ impl Journal {
         })
     }
 
-    /// Discards every result if `epoch`, that of the chain's last recovery, is new to the journal.
-    pub fn record_recovery(&mut self, epoch: RecoveryEpoch) -> Result<()> {
-        let recorded_epoch = self.state.recovery_epoch.epoch;
-        ensure!(
-            epoch.epoch >= recorded_epoch,
-            "the server does not know the recovery that started epoch {recorded_epoch}"
-        );
-        if epoch != self.state.recovery_epoch {
-            self.append_entry(Entry::Recovered(epoch))?;
-        }
-        Ok(())
+    /// Discards every result if the last of `epochs`, which are the chain's recoveries, is new to the journal.
+    pub fn record_recoveries(&mut self, epochs: &[RecoveryEpoch]) -> Result<()> {
+        (self.state.list_new_recoveries(epochs)?.into_iter())
+            .try_for_each(|epoch| self.append_entry(Entry::Recovered(epoch)))
     }
 
     fn write_header(&mut self, started_at_ms: Option<u64>) -> Result<()> {
@@ -269,13 +262,31 @@ impl JournalState {
         attempts.filter(|attempt| attempt.status == status).count()
     }
 
+    /// Those of a server's recoveries, `epochs`, that the journal lacks. Fails if the server is on a
+    /// branch that a recorded recovery has ended. Numbers cannot show that: a recovery from an old
+    /// backup has a lower one than its predecessor.
+    pub fn list_new_recoveries(&self, epochs: &[RecoveryEpoch]) -> Result<Vec<RecoveryEpoch>> {
+        if let Some((recorded, earlier)) = self.recovery_epochs.split_last() {
+            // Release 0.5.0 recorded only the number of the last recovery.
+            let is_current = |last: &RecoveryEpoch| {
+                !earlier.contains(last)
+                    && (recorded.epoch_id.is_some() || last.epoch >= recorded.epoch)
+            };
+            ensure!(
+                epochs.last().is_some_and(is_current),
+                "the server does not know the recovery that started epoch {}",
+                recorded.epoch
+            );
+        }
+        let is_new = |epoch: &RecoveryEpoch| !self.recovery_epochs.contains(epoch);
+        Ok(epochs.iter().copied().filter(is_new).collect())
+    }
+
     /// Discards the results from before the recovery that started `epoch`.
     pub fn apply_recovery(&mut self, epoch: RecoveryEpoch) {
-        if epoch.epoch >= self.recovery_epoch.epoch && epoch != self.recovery_epoch {
-            self.recovery_epoch = epoch;
-            for attempt in self.rows.iter_mut().flatten() {
-                attempt.status = PaymentStatus::Unknown;
-            }
+        self.recovery_epochs.push(epoch);
+        for attempt in self.rows.iter_mut().flatten() {
+            attempt.status = PaymentStatus::Unknown;
         }
     }
 

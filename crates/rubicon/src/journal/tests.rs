@@ -48,7 +48,7 @@ fn old_journal_opens_and_a_recovery_requires_new_proofs() {
             plan_rows(journal.state(), 42),
             [create_step(40), Step::Sign, Step::Done]
         );
-        journal.record_recovery(create_recovery(0)).unwrap();
+        journal.record_recoveries(&[create_recovery(0)]).unwrap();
         let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
         assert_eq!(
             plan_rows(&state, 41),
@@ -90,7 +90,7 @@ fn rows_are_fixed_by_the_first_signing_and_a_torn_line_is_replaced() {
     std::fs::write(&path, torn).unwrap();
     let mut journal = open_journal(IDENTITY.rows_hash).unwrap();
     (journal.record_finished(0, vec![2], PaymentStatus::Settled)).unwrap();
-    journal.record_recovery(create_recovery(0)).unwrap();
+    journal.record_recoveries(&[create_recovery(0)]).unwrap();
     let contents = std::fs::read_to_string(&path).unwrap();
     assert_eq!(
         Vec::from_iter(contents.lines().skip(1)),
@@ -148,8 +148,43 @@ fn other_recovery_with_the_same_epoch_number_discards_the_results() {
     journal.record_signing(terms, vec![(0, 40)]).unwrap();
     for (id_byte, expected_count) in [(1, 0), (1, 1), (2, 0)] {
         (journal.record_finished(0, vec![0], PaymentStatus::Settled)).unwrap();
-        journal.record_recovery(create_recovery(id_byte)).unwrap();
+        journal
+            .record_recoveries(&[create_recovery(id_byte)])
+            .unwrap();
         let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
         assert_eq!(state.count_rows(PaymentStatus::Settled), expected_count);
     }
+}
+
+#[test]
+fn recovery_with_a_lower_number_counts_unless_it_precedes_the_recorded_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal");
+    let mut journal = Journal::open(&path, Some(IDENTITY), &[]).unwrap();
+    let terms = Terms {
+        expires_at_ms: 9000,
+        max_fee: None,
+        nonce: None,
+        signers: Vec::new(),
+    };
+    journal.record_signing(terms, vec![(0, 40)]).unwrap();
+    let second = RecoveryEpoch {
+        epoch: 3,
+        ..create_recovery(2)
+    };
+    let recoveries = [create_recovery(1), second];
+    journal.record_recoveries(&recoveries).unwrap();
+    (journal.record_finished(0, vec![0], PaymentStatus::Settled)).unwrap();
+    let count_settled = || {
+        let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
+        state.count_rows(PaymentStatus::Settled)
+    };
+    for outdated in [&recoveries[..0], &recoveries[..1]] {
+        let error = journal.record_recoveries(outdated).unwrap_err();
+        assert!(error.to_string().contains("started epoch 3"), "{error}");
+        assert_eq!(count_settled(), 1);
+    }
+    journal.record_recoveries(&[create_recovery(3)]).unwrap();
+    assert_eq!(count_settled(), 0);
+    journal.record_recoveries(&recoveries).unwrap_err();
 }
