@@ -15,6 +15,10 @@ back by over 1 s only with a quorum, in which the local wall clock counts, so th
 quorum just before the others were corrected does not count either, until they run. Five rows of `start_needs_an_honest_running_clock_or_a_quorum` expected a start without
 an agreeing quorum, and now have one.
 
-**No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it. Its later correction looks like a wrong step, which chain time must not follow.
+Those five rows cannot start by themselves: `[x, x, x + D]` with one validator down is also what two clocks that are `D` behind produce. They start after `confirm-clock`, which
+`confirmed_clock_starts_although_one_validator_is_down_and_another_disagrees` asserts. `quorum_of_right_clocks_starts_whatever_the_others_answer` asserts progress within the fault model.
+
+**No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it, unless [another process kept running](core-3-running-clocks-ignored.md). The responses are
+then those of a shorter stop with right clocks, which must resume. The later correction looks like a wrong step, which chain time must not follow.
 
 **Tests.** `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.

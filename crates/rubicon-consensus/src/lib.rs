@@ -50,6 +50,7 @@ use rubicon_types::{Genesis, SecretKey};
 use tokio::sync::watch;
 
 pub use ancestry::read_stored_summaries;
+pub use clock::ClockRecord;
 use committed::CommittedChain;
 use driver::{ReplicaLink, ValidatorParts, run_journal_pruning};
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};

@@ -98,7 +98,7 @@ pub(crate) async fn read_checkpoint(
 }
 
 /// `decode_version` returns `None` for a format version that it does not know.
-async fn read_versioned<T>(
+pub(crate) async fn read_versioned<T>(
     store: &Store,
     location: Location,
     decode_version: impl FnOnce(u8, &[u8]) -> Option<Result<T, DecodeError>>,

@@ -82,7 +82,7 @@ declare_channels! {
     WitnessReport: Validators, Control, Direct, AnyEpoch, KIB, 200, 2, 10;
     /// The newest final block of an archiver or indexer, which a validator compares with its chain.
     Comparison: Readers, Control, Direct, AnyEpoch, MIB, 2_000, 4, 10;
-    /// Requests for a validator's clock.
+    /// Requests for a chain clock.
     Clock: All, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
     /// Requests for epoch starts, and for the state that names the members.
     Epoch: All, Control, Direct, AnyEpoch, KIB, 50, 2, 10;

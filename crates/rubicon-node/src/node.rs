@@ -257,10 +257,14 @@ async fn open_store(
     }
     let (starts, epoch) = (epochs.finality.list_epoch_starts(), epoch.number());
     tracing::warn!(epoch, "retiring the data from before a recovery");
+    let clock_record = rubicon_consensus::ClockRecord::read_last(&store, &records).await;
     store.close().await?;
     rubicon_store::retire_files(&*disk, runtime.read_wall_clock_us() / 1000)?;
     let (store, _) = open()?;
-    let record = rubicon_consensus::append_epoch_starts(&store, &starts, epoch);
+    let mut records = Vec::from_iter(clock_record.map(|record| record.append_to(&store)));
+    records.push(rubicon_consensus::append_epoch_starts(
+        &store, &starts, epoch,
+    ));
     store.sync().await?;
-    Ok((store, vec![record]))
+    Ok((store, records))
 }

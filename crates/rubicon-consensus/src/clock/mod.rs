@@ -4,25 +4,25 @@
 //! it far backward, and the process neither proposes nor votes for a block. `docs/clocks.md`
 //! describes the rules.
 
+mod record;
 mod rules;
+mod running;
 
 use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use rubicon_master::compute_quorum;
 use rubicon_network::{Channel, Requests};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Role, encode};
+use rubicon_types::{NodeId, Role, decode, encode};
 
-use crate::{
-    chain::Chain,
-    committed::CommittedChain,
-    machine::Event,
-    record::{RecordKind, encode_record, read_record},
-};
-use rules::{LocalTimes, Sample, TOLERANCE_US};
+use crate::{chain::Chain, committed::CommittedChain, machine::Event};
+pub use record::ClockRecord;
+use rules::{LocalTimes, RunningClocks, Sample, TOLERANCE_US};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -34,19 +34,11 @@ const DISAGREEMENT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a query waits for the remaining validators once its responses suffice.
 const GRACE_PERIOD: Duration = Duration::from_millis(100);
 
-/// A validator's chain clock if `is_set`, and otherwise the time that it proposes to start at.
+/// A process's chain clock if `is_set`, and otherwise the time that a validator proposes to start at.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Reading {
     is_set: bool,
     time_us: u64,
-}
-
-/// The log record from which a later run in the same boot of the host continues the chain clock.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct ClockRecord {
-    boot_id: u128,
-    /// The chain clock minus the boot clock.
-    boot_time_us: i64,
 }
 
 struct Clock {
@@ -54,21 +46,20 @@ struct Clock {
     runtime: Runtime,
     store: Option<Store>,
     boot_id: Option<u128>,
-    /// The record of the previous run, if that was in this boot.
     previous_record: Option<ClockRecord>,
+    /// `None` until a validator that has rebooted knows which processes kept running.
+    running_clocks: Mutex<Option<RunningClocks>>,
 }
 
 /// Rewinds the chain clock to the head's time, at the start of a run. Returns the previous run's
-/// record, if that run was in this boot.
+/// record.
 pub(crate) async fn rewind_clock(
     chain: &CommittedChain,
     records: &[(RecordKey, Location)],
 ) -> Option<ClockRecord> {
     let runtime = &chain.runtime;
     runtime.adjust_clock(subtract_us(get_head_time_us(chain), runtime.now_us()));
-    let (_, location) = RecordKind::Clock.select_records(records).last()?;
-    let record: ClockRecord = read_record(chain.store.as_ref()?, location).await?;
-    (Some(record.boot_id) == runtime.read_boot_id()).then_some(record)
+    ClockRecord::read_last(chain.store.as_ref()?, records).await
 }
 
 /// Starts the tasks that set, adjust and serve the chain clock in the epoch of `chain`.
@@ -80,11 +71,15 @@ pub(crate) fn start_clock(chain: &Arc<Chain>, previous_record: Option<ClockRecor
         store: chain.store.clone(),
         boot_id: runtime.read_boot_id(),
         previous_record,
+        running_clocks: Mutex::new(None),
     });
-    if clock.is_validator() {
-        let requests = chain.node.network.serve(Channel::Clock);
-        runtime.spawn("clock_serve", Arc::clone(&clock).serve_requests(requests));
+    if clock.is_validator() && clock.read_previous_clock_us().is_none() && chain.get_height() > 0 {
+        runtime.spawn("clock_poll", Arc::clone(&clock).poll_running_clocks());
+    } else {
+        *clock.running_clocks.lock() = Some(RunningClocks::default());
     }
+    let requests = chain.node.network.serve(Channel::Clock);
+    runtime.spawn("clock_serve", Arc::clone(&clock).serve_requests(requests));
     runtime.spawn("clock", async move {
         if !clock.chain.is_clock_set() {
             clock.set_from_validators().await;
@@ -114,13 +109,25 @@ impl Clock {
     fn read_local_times(&self) -> LocalTimes {
         let (runtime, now_us) = (&self.runtime, self.runtime.now_us());
         let head_time_us = get_head_time_us(&self.chain);
+        let wall_clock_us = subtract_us(runtime.read_wall_clock_us(), now_us);
+        let shifted_wall_clock_us =
+            (self.previous_record).map(|record| wall_clock_us.saturating_add(record.lead_us));
+        let running = self.running_clocks.lock().clone().unwrap_or_default();
         LocalTimes {
-            wall_clock_us: subtract_us(runtime.read_wall_clock_us(), now_us),
-            previous_clock_us: (self.previous_record)
-                .map(|record| record.boot_time_us.saturating_sub(self.get_boot_time_us())),
+            wall_clock_us,
+            previous_clock_us: (self.read_previous_clock_us())
+                .or_else(|| running.select_clock_us(shifted_wall_clock_us)),
+            collator_clock_us: running.collator_us,
             last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),
             is_confirmed: self.store.as_ref().is_some_and(Store::is_clock_confirmed),
         }
+    }
+
+    /// The offset of the previous run's chain clock, if that run was in this boot.
+    fn read_previous_clock_us(&self) -> Option<i64> {
+        let record =
+            (self.previous_record).filter(|record| Some(record.boot_id) == self.boot_id)?;
+        Some(record.boot_time_us.saturating_sub(self.get_boot_time_us()))
     }
 
     fn get_boot_time_us(&self) -> i64 {
@@ -132,6 +139,7 @@ impl Clock {
             let (is_set, now_us) = (self.chain.is_clock_set(), self.runtime.now_us());
             let offset_us = match is_set {
                 true => Some(0),
+                false if !self.is_validator() || self.running_clocks.lock().is_none() => None,
                 false => self.read_local_times().propose_offset_us(),
             };
             let reading = offset_us.map(|offset_us| Reading {
@@ -143,10 +151,14 @@ impl Clock {
     }
 
     async fn request_sample(&self, validator: u16) -> Option<Sample> {
-        let (node, sent_at_us) = (&self.chain.node, self.runtime.now_us());
-        let response =
-            node.request::<Option<Reading>>(validator, Channel::Clock, (), REQUEST_TIMEOUT);
-        let (reading, now_us) = (response.await??, self.runtime.now_us());
+        (self.request_process_sample(self.chain.node.members.get_node(validator))).await
+    }
+
+    async fn request_process_sample(&self, peer: NodeId) -> Option<Sample> {
+        let (network, sent_at_us) = (&self.chain.node.network, self.runtime.now_us());
+        let response = network.request(peer, Channel::Clock, Bytes::new(), REQUEST_TIMEOUT);
+        let reading = decode::<Option<Reading>>(&response.await.ok()?).ok()??;
+        let now_us = self.runtime.now_us();
         Some(Sample {
             is_set: reading.is_set,
             offset_us: subtract_us(reading.time_us, now_us),
@@ -210,8 +222,11 @@ impl Clock {
     /// Asks every validator, until their responses decide the offset at which to start.
     async fn query_validators(&self) -> i64 {
         let choose = |samples: &[Sample]| {
-            let estimate_us = self.read_local_times().estimate_offset_us();
-            rules::choose_start_us(samples, self.count_validators(), estimate_us)
+            let times = self.read_local_times();
+            // The first start is confirmed by the genesis, for which nobody has checked a clock.
+            let is_confirmed = times.is_confirmed && times.last_block_us.is_some();
+            let estimate_us = times.estimate_offset_us();
+            rules::choose_start_us(samples, self.count_validators(), estimate_us, is_confirmed)
         };
         loop {
             self.update_gauges();
@@ -222,7 +237,15 @@ impl Clock {
             }
             let times = self.read_local_times();
             let estimate_us = times.estimate_offset_us();
-            if self.is_validator() && times.propose_offset_us().is_none() {
+            if let Some(lead_us) = times.compute_collator_lead_us(estimate_us)
+                && !times.is_confirmed
+            {
+                tracing::warn!(
+                    collator_lead_s = lead_us / 1_000_000,
+                    "the collators' chain clocks are ahead of this host's wall clock; \
+                     correct it, or run `rubicon confirm-clock` if it is right"
+                );
+            } else if self.is_validator() && times.propose_offset_us().is_none() {
                 tracing::warn!(
                     gap_s =
                         estimate_us.saturating_sub(times.last_block_us.unwrap_or(0)) / 1_000_000,
@@ -321,22 +344,20 @@ impl Clock {
     }
 
     /// Appends a record to each new log segment, so that pruning leaves one, and whenever the
-    /// clock has moved. `stored` is the segment and `boot_time_us` of the last one.
-    fn store_record(&self, stored: &mut Option<(u64, i64)>) {
-        const MAX_ERROR_US: u64 = 10_000;
+    /// clock has moved. `stored` is the last one, with its segment.
+    fn store_record(&self, stored: &mut Option<(u64, ClockRecord)>) {
         let (Some(store), Some(boot_id)) = (&self.store, self.boot_id) else {
             return;
         };
-        let boot_time_us = self.get_boot_time_us();
-        if stored.is_none_or(|(segment, stored_us)| {
-            segment != store.current_segment() || stored_us.abs_diff(boot_time_us) > MAX_ERROR_US
+        let record = ClockRecord {
+            boot_id,
+            boot_time_us: self.get_boot_time_us(),
+            lead_us: -self.read_local_times().wall_clock_us,
+        };
+        if stored.is_none_or(|(segment, stored)| {
+            segment != store.current_segment() || !stored.is_near(&record)
         }) {
-            let record = encode_record(&ClockRecord {
-                boot_id,
-                boot_time_us,
-            });
-            let location = store.append(RecordKind::Clock.create_key(0), record);
-            *stored = Some((location.segment, boot_time_us));
+            *stored = Some((record.append_to(store).1.segment, record));
         }
     }
 
@@ -344,20 +365,5 @@ impl Clock {
         let offset_us = self.read_local_times().wall_clock_us;
         metrics::gauge!("rubicon_clock_offset_seconds").set(offset_us as f64 / 1e6);
         metrics::gauge!("rubicon_clock_is_set").set(u8::from(self.chain.is_clock_set()));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn clock_record_matches_golden_bytes() {
-        let record = ClockRecord {
-            boot_id: 0x0201,
-            boot_time_us: -2,
-        };
-        let expected = [&[1, 2][..], &[0; 14], &[254], &[255; 7]];
-        assert_eq!(encode(&record), expected.concat());
     }
 }

@@ -44,12 +44,36 @@ fn is_within_tolerance(left_us: i64, right_us: i64) -> bool {
     left_us.abs_diff(right_us) <= TOLERANCE_US as u64
 }
 
+/// The chain clocks of the processes that kept running while a validator's host rebooted.
+#[derive(Clone, Debug, Default)]
+pub(super) struct RunningClocks {
+    /// The latest one of this validator's other processes.
+    pub verifier_us: Option<i64>,
+    /// The latest time that those of over half of the collators have reached.
+    pub collator_us: Option<i64>,
+    pub validators_us: Vec<i64>,
+}
+
+impl RunningClocks {
+    /// The chain clock that the validator continues, if it can trust one. `shifted_wall_clock_us` is
+    /// its wall clock plus the chain clock's lead in its previous run. That counts only if a running
+    /// clock agrees, because the reboot may have corrected the wall clock.
+    pub fn select_clock_us(&self, shifted_wall_clock_us: Option<i64>) -> Option<i64> {
+        let others_us = self.validators_us.iter().copied().chain(self.collator_us);
+        (self.verifier_us)
+            .or(shifted_wall_clock_us.filter(|&time_us| count_supporters(others_us, time_us) > 0))
+    }
+}
+
 /// What a starting process knows about the time.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct LocalTimes {
     pub wall_clock_us: i64,
-    /// The chain clock of the previous run, if the host has not rebooted since.
+    /// The chain clock of the previous run if the host has not rebooted since, and otherwise the
+    /// result of [`RunningClocks::select_clock_us`].
     pub previous_clock_us: Option<i64>,
+    /// See [`RunningClocks::collator_us`].
+    pub collator_clock_us: Option<i64>,
     /// The time of the last final block, if there is one.
     pub last_block_us: Option<i64>,
     /// Whether the operators have confirmed the wall clock.
@@ -57,30 +81,45 @@ pub(super) struct LocalTimes {
 }
 
 impl LocalTimes {
-    /// The best estimate of the time that needs no peer.
+    /// The best estimate of the time that needs no quorum.
     pub fn estimate_offset_us(&self) -> i64 {
-        match self.is_confirmed {
-            true => (self.wall_clock_us).max(self.last_block_us.unwrap_or(i64::MIN)),
-            false => self.previous_clock_us.unwrap_or(self.wall_clock_us),
+        if self.is_confirmed {
+            return (self.wall_clock_us).max(self.last_block_us.unwrap_or(i64::MIN));
         }
+        let offset_us = self.previous_clock_us.unwrap_or(self.wall_clock_us);
+        // Collators may be Byzantine, so they can add only a lead that the slew removes.
+        match self.compute_collator_lead_us(offset_us) {
+            Some(lead_us @ ..=MAX_SLEWED_OFFSET_US) => offset_us.saturating_add(lead_us),
+            _ => offset_us,
+        }
+    }
+
+    /// How far the collators are ahead of `offset_us`, if they do not support it.
+    pub fn compute_collator_lead_us(&self, offset_us: i64) -> Option<i64> {
+        Some(self.collator_clock_us?.saturating_sub(offset_us))
+            .filter(|&lead_us| lead_us > MAX_SKEW_US as i64)
     }
 
     /// The time at which this validator would restart the chain, if it has a plausible one.
     pub fn propose_offset_us(&self) -> Option<i64> {
         let offset_us = self.estimate_offset_us();
         let gap_us = offset_us.saturating_sub(self.last_block_us.unwrap_or(offset_us));
-        (self.is_confirmed || (0..=MAX_UNCONFIRMED_GAP_US).contains(&gap_us)).then_some(offset_us)
+        let is_plausible = (0..=MAX_UNCONFIRMED_GAP_US).contains(&gap_us)
+            && self.compute_collator_lead_us(offset_us).is_none();
+        (self.is_confirmed || is_plausible).then_some(offset_us)
     }
 }
 
 /// The offset at which a starting process sets its clock, if `samples` suffice to choose one.
 /// Running clocks take precedence once they must include an honest one. If they are so few that a
 /// faulty one may be the lowest that counts, the proposals decide between them. A result that
-/// depends on proposals needs the support of a quorum.
+/// depends on proposals needs the support of a quorum. If `is_confirmed` and it agrees with
+/// `local_estimate_us`, a quorum of responses and one honest supporter suffice.
 pub(super) fn choose_start_us(
     samples: &[Sample],
     validator_count: usize,
     local_estimate_us: i64,
+    is_confirmed: bool,
 ) -> Option<i64> {
     let quorum = compute_quorum(validator_count);
     let faulty_count = validator_count - quorum;
@@ -89,7 +128,12 @@ pub(super) fn choose_start_us(
         let offsets_us = (samples.iter())
             .map(|sample| (sample.estimate_offset_us(local_estimate_us)).clamp(min_us, max_us));
         let start_us = median_us.clamp(min_us, max_us);
-        (count_supporters(offsets_us, start_us) >= quorum).then_some(start_us)
+        let min_count = match is_confirmed && start_us.abs_diff(local_estimate_us) <= MAX_SKEW_US {
+            true => faulty_count + 1,
+            false => quorum,
+        };
+        (samples.len() >= quorum && count_supporters(offsets_us, start_us) >= min_count)
+            .then_some(start_us)
     };
     let running = samples.iter().filter(|sample| sample.is_set);
     let Some(running_us) = select_offset_us(running.clone(), faulty_count, local_estimate_us)
@@ -215,9 +259,81 @@ mod tests {
         ];
         for (validator_count, running_us, proposed_us, expected) in cases {
             let samples = create_samples(running_us, proposed_us);
-            let start_us = choose_start_us(&samples, validator_count, DAY_US);
+            let start_us = choose_start_us(&samples, validator_count, DAY_US, false);
             assert_eq!(start_us, expected, "{samples:?}");
         }
+    }
+
+    #[test]
+    fn quorum_of_right_clocks_starts_whatever_the_others_answer() {
+        for (validator_count, faulty_count) in [(4, 1), (5, 1), (7, 2), (10, 3)] {
+            let right_us = vec![5; validator_count - faulty_count];
+            for wrong_us in [i64::MIN, -DAY_US, DAY_US, i64::MAX] {
+                for running_count in 0..=right_us.len() {
+                    let (running_us, proposed_us) = right_us.split_at(running_count);
+                    let wrong_us = vec![wrong_us; faulty_count];
+                    for (wrong_running_us, wrong_proposed_us) in
+                        (0..=faulty_count).map(|count| wrong_us.split_at(count))
+                    {
+                        let mut samples = create_samples(running_us, proposed_us);
+                        samples.extend(create_samples(wrong_running_us, wrong_proposed_us));
+                        let start_us = choose_start_us(&samples, validator_count, 9_000_000, false);
+                        assert_eq!(start_us, Some(5), "{samples:?}");
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn confirmed_clock_starts_although_one_validator_is_down_and_another_disagrees() {
+        let cases: [(usize, &[i64], &[i64], _); 10] = [
+            (4, &[5, i64::MAX], &[3], Some(5)),
+            (4, &[i64::MIN, 5], &[7], Some(5)),
+            (4, &[], &[5, 7, DAY_US], Some(5)),
+            (7, &[5, i64::MAX, i64::MAX], &[3, 4], Some(5)),
+            (7, &[i64::MIN, i64::MIN, 5, 7], &[9], Some(5)),
+            (4, &[-2_000_000], &[5, 7], Some(5)),
+            (4, &[2_000_000], &[5, 7], Some(5)),
+            (4, &[], &[5, 7], None),
+            (4, &[], &[5, DAY_US, DAY_US], None),
+            (4, &[], &[-DAY_US, 5, DAY_US], None),
+        ];
+        for (validator_count, running_us, proposed_us, expected) in cases {
+            let samples = create_samples(running_us, proposed_us);
+            let choose = |is_confirmed| choose_start_us(&samples, validator_count, 5, is_confirmed);
+            assert_eq!([false, true].map(choose), [None, expected], "{samples:?}");
+        }
+    }
+
+    #[test]
+    fn collators_add_up_to_5_s_to_a_proposal_and_prevent_an_earlier_one() {
+        for (collator_us, is_confirmed, expected) in [
+            (-DAY_US, false, Some(0)),
+            (1_000_000, false, Some(0)),
+            (5_000_000, false, Some(5_000_000)),
+            (5_000_001, false, None),
+            (i64::MAX, true, Some(0)),
+        ] {
+            let times = LocalTimes {
+                wall_clock_us: 0,
+                previous_clock_us: None,
+                collator_clock_us: Some(collator_us),
+                last_block_us: Some(-9),
+                is_confirmed,
+            };
+            assert_eq!(times.propose_offset_us(), expected, "{times:?}");
+        }
+    }
+
+    #[test]
+    fn previous_lead_counts_only_if_a_running_clock_agrees() {
+        let clocks = RunningClocks {
+            validators_us: vec![DAY_US],
+            ..RunningClocks::default()
+        };
+        let selected_us = [0, DAY_US + 9].map(|time_us| clocks.select_clock_us(Some(time_us)));
+        assert_eq!(selected_us, [None, Some(DAY_US + 9)]);
     }
 
     #[test]
@@ -264,6 +380,7 @@ mod tests {
             let times = LocalTimes {
                 wall_clock_us,
                 previous_clock_us,
+                collator_clock_us: None,
                 last_block_us: Some(0),
                 is_confirmed,
             };

@@ -196,3 +196,43 @@ fn half_of_the_chain_clocks_do_not_move_the_others_back() {
         settle_payment(cluster, RESUME_TIMEOUT_MS).await;
     });
 }
+
+#[test]
+fn running_processes_keep_rebooted_validators_from_moving_chain_time_back() {
+    for (verifiers_per_validator, step_ms) in [(1, -45_000), (1, -4_000), (2, -45_000)] {
+        let parameters = ChainParameters {
+            verifiers_per_validator,
+            ..ChainParameters::default()
+        };
+        run_scenario(9, parameters, async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let topology = cluster.chain.get_current_topology();
+            let nodes = [0, 1, 2, 3].map(|index| topology.find_consensus_node(index).unwrap());
+            cluster.start_fault(&nodes, Fault::PowerLoss, 48_000);
+            cluster.sleep_ms(1_000).await;
+            step_clocks(cluster, &nodes, step_ms);
+            cluster.sleep_ms(47_000).await;
+            // A large lead of the collators only makes the validators wait for the correction.
+            if (verifiers_per_validator, step_ms) == (1, -45_000) {
+                cluster.sleep_ms(10_000).await;
+                step_clocks(cluster, &nodes, -step_ms);
+            }
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}
+
+#[test]
+fn partial_reboot_continues_a_chain_clock_that_differs_from_the_wall_clocks() {
+    for step_ms in [2_000, -2_000, 600_000, -600_000] {
+        run_scenario(10, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            step_clocks(cluster, &cluster.chain.list_nodes(), step_ms);
+            cluster.sleep_ms(3_000).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.start_fault(&verifiers[3..], Fault::Kill, 30_000);
+            (cluster.inject_fault(&verifiers[1..3], Fault::PowerLoss, 10_000)).await;
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        });
+    }
+}

@@ -78,6 +78,36 @@ fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms() {
 }
 
 #[test]
+fn slow_votes_do_not_extend_the_wait_in_a_view_that_cannot_be_finalized() {
+    let cases: [(&[u64], &[u64], u64); 4] = [
+        (&[], &[], 3_200 + 12_000),
+        (&[6], &[], 3_200),
+        (&[0, 1], &[2], 3_200 + 12_000),
+        (&[0, 1], &[2, 3], 3_200),
+    ];
+    for (failed_terms, nullifying_terms, expected_ms) in cases {
+        let mut fixture = Fixture::start_voting_among(10, 11);
+        for view in [0, 1, 2, 3, 4, 5].map(|term| term * TERM_LENGTH + 1) {
+            fixture.take_votes();
+            fixture.measure_timeout_ms(view);
+            fixture.advance_to(fixture.elapsed_ms + 2_000);
+            fixture.report_certificate(Nullify(view));
+        }
+        let view = 6 * TERM_LENGTH + 1;
+        fixture.receive_proposal(view, &fixture.create_block(view, &[]).block.block);
+        let failed = failed_terms
+            .iter()
+            .map(|&term| fixture.get_term_leader(term));
+        fixture.set_unreachable(&Vec::from_iter(failed));
+        for &term in nullifying_terms {
+            fixture.receive_nullify_vote(fixture.get_term_leader(term), view);
+        }
+        fixture.take_votes();
+        assert_eq!(fixture.measure_timeout_ms(view), expected_ms);
+    }
+}
+
+#[test]
 fn vote_of_a_suspected_leader_ends_the_suspicion() {
     let mut fixture = Fixture::start_voting(3);
     let next_leader = fixture.get_term_leader(1);

@@ -33,6 +33,8 @@ const ATTEMPTS_PER_BROADCAST: u64 = 10;
 #[derive(Clone, Copy)]
 pub(super) struct Conditions {
     pub is_leader_suspected: bool,
+    /// Whether the validators that are reachable and have not abandoned the view are no quorum.
+    pub lacks_quorum: bool,
     /// Added to every timeout.
     pub slack_ms: u64,
 }
@@ -156,16 +158,23 @@ impl Pacemaker {
         let oldest_proposal = (self.proposed_at_ms)
             .range(compute_term_start(self.view)..=self.view)
             .next();
+        let is_suspected =
+            conditions.is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS;
         let deadline_ms = if let Some((_, &proposed_at_ms)) = oldest_proposal {
             proposed_at_ms.max(self.progress_at_ms) + FINALIZATION_TIMEOUT_MS * factor
-        } else if conditions.is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS {
-            return self.progress_at_ms + SUSPECT_TIMEOUT_MS + conditions.slack_ms;
+        } else if is_suspected {
+            self.progress_at_ms + SUSPECT_TIMEOUT_MS
         } else if self.nullified_term_count > 0 {
             self.progress_at_ms + FIRST_PROPOSAL_TIMEOUT_MS * factor
         } else {
             self.progress_at_ms + PROPOSAL_TIMEOUT_MS
         };
-        deadline_ms + conditions.slack_ms.max(self.vote_slack_ms)
+        // Slow votes are no reason to wait in a view that cannot be finalized.
+        let vote_slack_ms = match is_suspected || conditions.lacks_quorum {
+            true => 0,
+            false => self.vote_slack_ms,
+        };
+        deadline_ms + conditions.slack_ms.max(vote_slack_ms)
     }
 
     /// Returns how to send a nullify vote for the current view, if one is due.

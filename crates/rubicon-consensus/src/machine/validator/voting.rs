@@ -330,11 +330,25 @@ impl Voting {
         !head.has_final_descendant() && (head.view > self.queried_view || is_unprepared)
     }
 
+    /// See [`Conditions::lacks_quorum`].
+    fn lacks_quorum(&self, context: &Context, view: u64) -> bool {
+        let members = &context.members;
+        let can_finalize = |&peer: &u16| {
+            let mut votes = self.peer_votes.get(&peer).into_iter().flatten();
+            members.is_local(peer)
+                || (context.is_reachable(peer)
+                    && votes.all(|vote| vote.subject != VoteSubject::Nullify(view)))
+        };
+        let peers = 0..members.validator_nodes.len() as u16;
+        peers.filter(can_finalize).count() < members.verifier.quorum()
+    }
+
     fn nullify_if_due(&mut self, context: &mut Context) {
         let view = self.pacemaker.view();
         let leader = context.members.schedule.get_leader(view);
         let conditions = Conditions {
             is_leader_suspected: self.prober.is_suspected(context, leader),
+            lacks_quorum: self.get_vote_slack_ms() > 0 && self.lacks_quorum(context, view),
             slack_ms: context.slack_ms,
         };
         let routing = (self.pacemaker).poll_nullify(conditions, context.now.monotonic_ms);
