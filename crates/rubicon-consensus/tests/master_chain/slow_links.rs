@@ -100,3 +100,19 @@ fn distant_validator_counts_although_a_faulty_one_denies_the_stall() {
         cluster.wait_for_progress(30_000).await;
     });
 }
+
+#[test]
+fn chain_resumes_after_a_partition_that_keeps_changing() {
+    for (seed, step_count) in [(1, 4), (2, 5), (3, 6), (4, 4), (5, 7)] {
+        simulate(seed, |context| async move {
+            let cluster = Cluster::start(context, 4).await;
+            for step in 0..step_count {
+                cluster.fabric.heal();
+                cluster.fabric.partition(&[NodeId(0), NodeId(1 + step % 3)]);
+                cluster.sleep_ms(12_000).await;
+            }
+            cluster.fabric.heal();
+            cluster.wait_for_progress(5_000).await;
+        });
+    }
+}

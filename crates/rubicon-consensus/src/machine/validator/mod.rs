@@ -188,7 +188,7 @@ impl Validator {
             }
             ConsensusEvent::LogSynced(number) => voting.outbox.handle_sync(number),
             ConsensusEvent::LeadersProbed(results) => {
-                voting.prober.handle_results(context, &results)
+                voting.handle_probe_results(context, &results)
             }
             ConsensusEvent::ProposalFetched {
                 peer,

@@ -99,6 +99,12 @@ impl Pacemaker {
         self.vote_slack_ms
     }
 
+    /// Forgets the vote slack and its measurements. Call it when the network explains the delays.
+    pub fn discard_vote_delays(&mut self) {
+        (self.timed_out_at_ms, self.vote_delays_ms) = (None, [0; 3]);
+        self.vote_slack_ms = 0;
+    }
+
     pub fn get_stalled_ms(&self, now_ms: MonotonicMs) -> u64 {
         now_ms - self.finalized_at_ms
     }

@@ -42,6 +42,11 @@ impl Prober {
             && (!context.is_reachable(validator) || self.suspects.contains(&validator))
     }
 
+    /// Whether a peer that a quorum needs did not answer the last round of probes in time.
+    pub fn has_quorum_timed_out(&self) -> bool {
+        self.is_timeout_too_short
+    }
+
     pub fn clear_suspicion(&mut self, validator: u16) {
         self.suspects.remove(&validator);
     }

@@ -20,7 +20,7 @@ use crate::{
     machine::{
         action::{ConsensusAction, JournalRecord},
         context::Context,
-        event::Now,
+        event::{Now, ProbeResult},
         final_chain::FinalChain,
         guard::{Verdict, VoteGuard},
         rejoin::{
@@ -124,6 +124,14 @@ impl Voting {
     /// See [`Pacemaker::get_vote_slack_ms`].
     pub fn get_vote_slack_ms(&self) -> u64 {
         self.pacemaker.get_vote_slack_ms()
+    }
+
+    pub fn handle_probe_results(&mut self, context: &mut Context, results: &[ProbeResult]) {
+        self.prober.handle_results(context, results);
+        // A slow disk delays no probe.
+        if self.prober.has_quorum_timed_out() {
+            self.pacemaker.discard_vote_delays();
+        }
     }
 
     /// Makes the nullify vote due, if `view` is the current one.
