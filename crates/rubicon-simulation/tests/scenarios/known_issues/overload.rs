@@ -45,7 +45,7 @@ fn backlog_at_half_of_the_capacity_survives_a_power_loss() {
         }
         let load = Load {
             ordinary_percent: 50,
-            backlog_ms: 13_000,
+            backlog_ms: 15_000,
             duration_ms: 15 * TICK_MS,
             ..Load::default()
         };
