@@ -87,6 +87,7 @@ impl<A: Application> ArchiveReader<A> {
                     .await?)
                     .is_empty()
                 && let Some(epoch) = self.verifier().get_epoch(number)
+                && !self.verifier().is_undone(epoch)
                 && let Some(height) = self.find_abandoned_height(epoch, &chain).await?
             {
                 let problem =

@@ -150,13 +150,13 @@ impl Reader<'_> {
         }
     }
 
-    /// Whether `epoch` ended below `master_height`.
+    /// Whether an epoch after `epoch` started below `master_height`.
     fn is_outside_epoch(&self, epoch: u32, master_height: u64) -> Result<bool> {
         if epoch > self.get_verifier().latest_epoch().number() {
             return Err(describe_delay(&format!("epoch {epoch} of the cursor")));
         }
-        let next_epoch = self.get_verifier().get_epoch(epoch + 1);
-        Ok(next_epoch.is_some_and(|next| next.parent_height < master_height))
+        let mut later_starts = self.get_verifier().iter_starts_after(epoch);
+        Ok(later_starts.any(|approved| approved.start.parent_height < master_height))
     }
 
     /// Whether the index shows that the chain has another block than `cursor` at its height.

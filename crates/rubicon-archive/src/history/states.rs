@@ -114,9 +114,10 @@ impl<A: Application> History<A> {
     /// epoch start has dropped it.
     pub fn get_revision_state(&self) -> Option<Arc<MasterState>> {
         let state = self.0.revision_state.lock().clone()?;
-        let next_epoch = (self.verifier().iter_restart_epochs())
-            .find(|epoch| epoch.number() > state.config.epoch);
-        (next_epoch.is_none_or(|epoch| epoch.parent_hash == state.block_hash)).then_some(state)
+        let is_kept = (self.verifier().iter_restart_epochs())
+            .filter(|epoch| epoch.number() > state.config.epoch)
+            .all(|epoch| epoch.parent_hash == state.block_hash);
+        is_kept.then_some(state)
     }
 
     /// Reads a master state that lists every revision up to `min_height`, from a validator or the
