@@ -11,6 +11,7 @@ one proved state from an indexer. It takes no more, so that a gateway without co
 
 **Cost.** One small call every 2 s per direct client while the chain is stopped.
 
-**Open.** Without a reachable indexer, such a gateway still needs a current `members.json` and a restart.
+**Open.** Without a reachable indexer, such a gateway still needs a current `members.json` and a restart. Only the peer network then knows the new collators, and deployments
+keep gateways off it. Asking the other gateways would help only where one of them stayed up.
 
 **Test.** `client_without_a_reachable_collator_gets_the_master_state_from_an_indexer`.
