@@ -34,6 +34,7 @@ mod outcome_cache;
 mod outcome_window;
 mod pipeline;
 mod refusal;
+mod resend_rules;
 mod service;
 mod session;
 mod submitter;

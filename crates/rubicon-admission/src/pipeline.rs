@@ -21,6 +21,7 @@ use crate::{
     key_changes::PendingKeyChanges,
     outcome_window::{Execution, OutcomeWindow, Resolution},
     refusal::{BAD_SIGNATURE, OVERLOADED, Refusal},
+    resend_rules::ResendRules,
 };
 
 /// The submissions that wait for the outcome window to decide them.
@@ -35,6 +36,7 @@ pub(crate) struct AdmissionPipeline<A: Application> {
     pub mempool: Arc<SharedMempool<A>>,
     pub filter: AdmissionFilter<A>,
     key_changes: PendingKeyChanges,
+    resend_rules: ResendRules,
     /// Results arrive in the order of dispatch, which keeps each session's order.
     batches: FuturesOrdered<BoxFuture<'static, CheckedBatch<ExternalOf<A>>>>,
     /// Submissions to resolve again against newer state. None of them can be accepted.
@@ -43,7 +45,10 @@ pub(crate) struct AdmissionPipeline<A: Application> {
 
 impl<A: Application> AdmissionPipeline<A> {
     pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
+        let starts = context.master.finality().iter_starts_after(0);
+        let rules = starts.flat_map(|approved| approved.start.iter_resend_rules());
         Self {
+            resend_rules: ResendRules::new(rules),
             filter: AdmissionFilter::new(context.clone()),
             context,
             mempool,
@@ -145,6 +150,12 @@ impl<A: Application> AdmissionPipeline<A> {
                     .refusal
                     .get_or_insert(Rejection::SequencePending.into());
             }
+            let refusal = self.resend_rules.check_external(
+                &check.candidate.summary,
+                check.sender.map_or(0, |sender| sender.next_sequence),
+                |id| mempool.contains_external(id) || outcomes.find_execution(id).is_some(),
+            );
+            check.refusal = check.refusal.or(refusal);
             if let Resolution::Open {
                 next_sequence: Some(next_sequence),
             } = resolution

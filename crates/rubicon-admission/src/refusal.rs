@@ -11,6 +11,7 @@ pub(crate) const UNFUNDED: Refusal = Refusal::new(Reason::InsufficientFunds, 2 *
 pub(crate) const BAD_SIGNATURE: Refusal = Refusal::new(Reason::BadSignature, 0);
 pub(crate) const FEE_TOO_HIGH: Refusal = Refusal::new(Reason::FeeTooHigh, 0);
 pub(crate) const UNSUPPORTED_FORMAT: Refusal = Refusal::new(Reason::UnsupportedFormat, 0);
+pub(crate) const DROPPED: Refusal = Refusal::new(Reason::Dropped, 0);
 pub(crate) const MALFORMED: Refusal = Refusal::new(Reason::Malformed, 0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

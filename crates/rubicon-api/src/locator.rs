@@ -105,6 +105,7 @@ impl PaymentResult {
                     | Reason::BadSignature
                     | Reason::SequenceTooHigh
                     | Reason::UnsafeAddress
+                    | Reason::Dropped
                     | Reason::FeeTooHigh
                     | Reason::UnsupportedFormat
             )

@@ -20,6 +20,7 @@ mod loss;
 mod payment_list;
 mod plan;
 mod recoverable;
+mod resend_rules;
 mod sources;
 mod survey;
 mod upgrade;

@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_api::AtomicFile;
+use rubicon_engine::ExternalSummary;
 use rubicon_replica::BatchCodec;
-use rubicon_types::{Hash, ShardId};
+use rubicon_types::{EpochStart, Hash, ResendRule, ShardId};
 use serde_json::{Value, json};
 
 use crate::{
@@ -18,6 +19,7 @@ use crate::{
     loss::{DroppedBlock, DroppedHistory, MISSING_SOURCE_HINT},
     plan::STORE_DIRECTORY,
     recoverable::create_line,
+    resend_rules::DroppedExternal,
     sources::DataDirectory,
 };
 
@@ -54,43 +56,53 @@ impl Plan {
 }
 
 impl DroppedHistory {
-    /// Writes the list of dropped payments to `plan_directory`.
+    /// Writes the list of dropped payments to `plan_directory`, and returns them.
     pub async fn write_payments<A: Recoverable>(
         &self,
         sources: &Sources<A>,
         plan_directory: &Path,
-    ) -> Result<()> {
-        let path = plan_directory.join(PAYMENTS_FILE);
+    ) -> Result<Vec<DroppedExternal>> {
+        let (path, mut externals) = (plan_directory.join(PAYMENTS_FILE), Vec::new());
         let mut writer = AtomicFile::create(&path)
             .with_context(|| format!("cannot create {}", path.display()))?;
         let codecs = self.create_codecs(sources, plan_directory).await?;
         for block in &self.blocks {
-            for line in list_lines(sources, &codecs, block).await? {
+            for (line, external) in list_lines(sources, &codecs, block).await? {
                 writeln!(writer, "{line}")?;
+                externals.extend(external);
             }
         }
-        Ok(writer.commit()?)
+        writer.commit()?;
+        Ok(externals)
     }
 
     /// Fails unless the list in `plan_directory` has every dropped payment that `sources` show.
-    /// Returns the number of its lines that they do not confirm.
+    /// `start` may restrict only listed payments. Returns the number of lines that `sources` do not confirm.
     pub async fn check_payments<A: Recoverable>(
         &self,
         sources: &Sources<A>,
         plan_directory: &Path,
+        start: &EpochStart,
     ) -> Result<usize> {
         let path = plan_directory.join(PAYMENTS_FILE);
         let mut list =
             PaymentList::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let codecs = self.create_codecs(sources, plan_directory).await?;
         for block in &self.blocks {
-            for line in list_lines(sources, &codecs, block).await? {
+            for (line, _) in list_lines(sources, &codecs, block).await? {
                 ensure!(
                     list.confirm_line(&line),
                     "{} omits the dropped {line}; {MISSING_SOURCE_HINT}",
                     path.display()
                 );
             }
+        }
+        for ResendRule { id, .. } in start.iter_resend_rules() {
+            ensure!(
+                list.short_ids.contains(&id),
+                "the plan's dropped_blocks restricts a payment whose id starts with {id:016x}, which {} does not list",
+                path.display()
+            );
         }
         Ok(list.unconfirmed_lines.len())
     }
@@ -139,6 +151,8 @@ struct PaymentList {
     lines: BTreeSet<Hash>,
     /// Those that the approver's sources have not confirmed.
     unconfirmed_lines: BTreeSet<Hash>,
+    /// The shortened id of each payment.
+    short_ids: BTreeSet<u64>,
     /// The number of payments that the lines account for, by their `block`.
     payment_counts: BTreeMap<String, u64>,
 }
@@ -151,6 +165,9 @@ impl PaymentList {
             let count = (list.payment_counts.entry(line["block"].to_string())).or_default();
             *count = count.saturating_add(line["lost_payment_count"].as_u64().unwrap_or(1));
             list.lines.insert(hash_line(&line));
+            let id = line["id"].as_str().and_then(|id| id.parse().ok());
+            list.short_ids
+                .extend(id.as_ref().map(ResendRule::shorten_id));
         }
         list.unconfirmed_lines = list.lines.clone();
         Ok(list)
@@ -178,29 +195,38 @@ async fn list_lines<A: Recoverable>(
     sources: &Sources<A>,
     codecs: &Codecs,
     dropped: &DroppedBlock,
-) -> Result<Vec<Value>> {
+) -> Result<Vec<(Value, Option<DroppedExternal>)>> {
     let mut lines = Vec::new();
     if dropped.headers.is_none() {
-        lines.push(json!({"block": {"master_height": dropped.height}, "lost_payment_count": null}));
+        let line = json!({"block": {"master_height": dropped.height}, "lost_payment_count": null});
+        lines.push((line, None));
     }
     for header in dropped.iter_headers() {
         let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
+        let describe_external = |external: &_, outcome| {
+            let result = (
+                ExternalSummary::new::<A>(external),
+                A::classify_outcome(outcome),
+            );
+            create_line::<A>(&location, external, outcome).map(|line| (line, Some(result)))
+        };
         if let Some(block) = sources
             .read_dropped_block(&codecs[&header.shard], header)
             .await?
         {
             for (payment, &outcome) in block.externals.iter().zip(&block.outcomes) {
-                lines.push(create_line::<A>(&location, payment, outcome)?);
+                lines.push(describe_external(payment, outcome)?);
             }
         } else if let Some((_, source_index)) =
             dropped.indexed_headers.get(&(header.shard, header.height))
         {
             let index = &sources.indexes[*source_index];
             for (payment, outcome) in index.read_externals::<A>(&sources.chain_id, header).await? {
-                lines.push(create_line::<A>(&location, &payment, outcome)?);
+                lines.push(describe_external(&payment, outcome)?);
             }
         } else {
-            lines.push(json!({"block": location, "lost_payment_count": header.external_count}));
+            let line = json!({"block": location, "lost_payment_count": header.external_count});
+            lines.push((line, None));
         }
     }
     Ok(lines)

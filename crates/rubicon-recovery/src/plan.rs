@@ -22,6 +22,7 @@ use crate::{
     approval::{APPROVALS_DIRECTORY, reuse_nonce},
     assembly::Assembly,
     payment_list::hash_payments,
+    resend_rules::add_resend_rules,
     sources::check_stopped,
     survey::Candidate,
 };
@@ -51,6 +52,8 @@ pub struct Plan {
     pub directory: PathBuf,
     /// What the validators approve.
     pub start: EpochStart,
+    /// In a new plan with more dropped payments than its start can restrict: when the others have expired.
+    pub unrestricted_until_ms: Option<u64>,
     /// The epoch that ends.
     pub(crate) previous: Epoch,
     pub(crate) earlier_starts: Vec<ApprovedEpochStart>,
@@ -113,18 +116,23 @@ impl Plan {
         files::write_atomically(&store_directory.join(ANCESTORS_FILE), |writer| {
             writer.write_all(&encode(&ancestors))
         })?;
-        (candidate.dropped)
+        let externals = (candidate.dropped)
             .write_payments(candidate.branch.sources, &partial_directory)
             .await?;
         let mut start = create_start(finality, candidate);
         start.set_ancestor_times(candidate.state.outages.select_ancestor_times(&ancestors));
         start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
+        let now_ms = runtime.read_wall_clock_us() / 1000;
+        let unrestricted_until_ms = add_resend_rules(&mut start, externals, now_ms);
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;
         }
         install_files(runtime, candidate.branch.sources, directory)?;
-        Self::write_start(deployment, directory, start, finality)
+        Ok(Self {
+            unrestricted_until_ms,
+            ..Self::write_start(deployment, directory, start, finality)?
+        })
     }
 
     /// Completes the plan in `directory` with `start`, which follows the epochs of `finality`.
@@ -175,6 +183,7 @@ impl Plan {
         Ok(Self {
             directory: directory.to_owned(),
             start,
+            unrestricted_until_ms: None,
             previous,
             earlier_starts,
             deployment: deployment.clone(),

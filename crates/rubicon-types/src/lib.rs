@@ -71,6 +71,7 @@ pub use outcome_leaf::{
 pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
 };
+pub use recovery_entries::ResendRule;
 pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,

@@ -3,12 +3,31 @@
 //! Each is 15 zero bytes, a tag and a big-endian `u128`. Release 0.5.0 takes it for the hash of a
 //! block, and finding such a block takes 2^120 attempts.
 
+use std::num::NonZeroU64;
+
 use crate::{EpochStart, Hash};
 
 const PREFIX: [u8; 15] = [0; 15];
 const NONCE_TAG: u8 = 0;
 const PAYMENTS_HASH_TAG: u8 = 1;
 const ANCESTOR_TIME_TAG: u8 = 2;
+const RESEND_RULE_TAG: u8 = 3;
+
+/// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ResendRule {
+    /// The dropped external.
+    pub id: u64,
+    /// It may run only after this external has run again, or never if this is `None`.
+    pub predecessor_id: Option<NonZeroU64>,
+}
+
+impl ResendRule {
+    /// The first 8 bytes of `id`, big-endian.
+    pub fn shorten_id(id: &Hash) -> u64 {
+        u64::from_be_bytes(std::array::from_fn(|index| id.0[index]))
+    }
+}
 
 impl EpochStart {
     /// The nonce, unless the start has none.
@@ -33,14 +52,29 @@ impl EpochStart {
 
     /// The height and `time_ms` of some master blocks of the kept chain, ascending.
     pub fn iter_ancestor_times(&self) -> impl Iterator<Item = (u64, u64)> {
-        (self.iter_values(ANCESTOR_TIME_TAG)).map(|value| ((value >> 64) as u64, value as u64))
+        self.iter_values(ANCESTOR_TIME_TAG).map(split_value)
     }
 
     /// Time rises strictly with height, so the start drops each block that is out of order with `times`.
     pub fn set_ancestor_times(&mut self, times: impl IntoIterator<Item = (u64, u64)>) {
-        let values = (times.into_iter())
-            .map(|(height, time_ms)| u128::from(height) << 64 | u128::from(time_ms));
-        self.set_values(ANCESTOR_TIME_TAG, values);
+        self.set_values(ANCESTOR_TIME_TAG, times.into_iter().map(join_halves));
+    }
+
+    /// The rules that shard owners apply to dropped externals.
+    pub fn iter_resend_rules(&self) -> impl Iterator<Item = ResendRule> {
+        (self.iter_values(RESEND_RULE_TAG).map(split_value)).map(|(id, predecessor_id)| {
+            ResendRule {
+                id,
+                predecessor_id: NonZeroU64::new(predecessor_id),
+            }
+        })
+    }
+
+    /// Replaces the rules.
+    pub fn set_resend_rules(&mut self, rules: impl IntoIterator<Item = ResendRule>) {
+        let pairs =
+            (rules.into_iter()).map(|rule| (rule.id, rule.predecessor_id.map_or(0, u64::from)));
+        self.set_values(RESEND_RULE_TAG, pairs.map(join_halves));
     }
 
     /// The entries of `dropped_blocks` that name blocks.
@@ -51,6 +85,7 @@ impl EpochStart {
 
     fn iter_values(&self, tag: u8) -> impl Iterator<Item = u128> {
         (self.dropped_blocks.iter().map_while(decode_entry))
+            .take_while(move |(entry_tag, _)| *entry_tag <= tag)
             .filter_map(move |(entry_tag, value)| (entry_tag == tag).then_some(value))
     }
 
@@ -61,6 +96,14 @@ impl EpochStart {
         entries.sort();
         entries.dedup();
     }
+}
+
+fn join_halves((high, low): (u64, u64)) -> u128 {
+    u128::from(high) << 64 | u128::from(low)
+}
+
+fn split_value(value: u128) -> (u64, u64) {
+    ((value >> 64) as u64, value as u64)
 }
 
 fn encode_entry(tag: u8, value: u128) -> Hash {

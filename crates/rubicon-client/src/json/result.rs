@@ -184,6 +184,9 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::InsufficientFunds => {
             "the balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
         }
+        Reason::Dropped => {
+            "a recovery dropped this payment, and it could now pay twice; once it has expired, check the statement and sign it again"
+        }
         Reason::FeeTooHigh => "the chain's fee exceeds the payment's max_fee",
         Reason::UnsupportedFormat => {
             "the chain has not activated a field of the payment: max_fee and uses_key_sequence need protocol version 3, and nonce needs version 4"

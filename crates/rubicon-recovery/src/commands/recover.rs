@@ -182,6 +182,12 @@ async fn propose_plan(
     .await?;
     println!();
     print_proposal(&plan);
+    if let Some(time_ms) = plan.unrestricted_until_ms {
+        println!(
+            "WAIT: the start cannot restrict every dropped payment. Resume the chain after {}, when the others have expired, or a resend can pay twice",
+            format_time(time_ms.saturating_add(1000))
+        );
+    }
     Ok(plan)
 }
 
