@@ -42,7 +42,6 @@ CASES = {
     "shared-cores": Case("contended", "--server-cores 8", 8, 8, (8, 30)),
     "shard-flood": Case("shard_flood", "--server-cores 8"),
     "restart": Case("restart_all", "--server-cores 4", 4, 4, (8, 26)),
-    "restart-large": Case("restart_all", "--server-cores 4 --accounts 1000000", 4, 4, (8, 26)),
 }
 
 

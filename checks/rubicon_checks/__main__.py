@@ -107,11 +107,13 @@ def record_local_run(arguments: argparse.Namespace) -> None:
         names = vars(SHORT_RUN).keys() & vars(arguments)
         parameters = RunParameters(**{name: getattr(arguments, name) for name in names})
     writer = EventWriter(arguments.directory / "record")
-    nodes = start_cluster(arguments.binary, arguments.directory, parameters, arguments.port)
+    first_binary = arguments.first_binary or arguments.binary
+    nodes = start_cluster(first_binary, arguments.directory, parameters, arguments.port)
     try:
         injector = FaultInjector(nodes, writer, parameters)
         injector.wait_until_ready()
-        record_run(arguments.binary, arguments.directory, parameters, writer, injector.run_rounds)
+        inject_faults = partial(injector.run_rounds, arguments.binary)
+        record_run(arguments.binary, arguments.directory, parameters, writer, inject_faults)
     finally:
         for node in nodes:
             node.kill_process()
@@ -162,9 +164,9 @@ def parse_arguments() -> argparse.Namespace:
     local.set_defaults(extended_traffic=True, gateway_count=2)
     for command in (local, short, rehearse):
         command.add_argument("--port", type=int, default=13700, help="the first of 600 on loopback")
+        command.add_argument("--first-binary", type=resolve_path, help="of an earlier release")
     for command in (prepare, rehearse):
         command.add_argument("--schedule", type=Path, required=True, help="in checks/schedules")
-    rehearse.add_argument("--first-binary", type=resolve_path, help="of the chain's first release")
     prepare.add_argument(
         "--addresses", nargs=len(SERVER_HOSTS), required=True, help=f"of {', '.join(SERVER_HOSTS)}"
     )

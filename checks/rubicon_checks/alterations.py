@@ -39,6 +39,20 @@ def change_final_answer(record: Record) -> None:
     record.events["result"].append({**event, "answer": {**event["answer"], "status": "superseded"}})
 
 
+def undo_settlement(record: Record) -> None:
+    event = find_result(record, "settled")
+    answer = {**event["answer"], "status": "debited"}
+    record.events["result"].append(
+        {
+            **event,
+            "request": "status",
+            "wait": None,
+            "sent_ms": event["at_ms"] + 1,
+            "answer": answer,
+        }
+    )
+
+
 def settle_backlog_early(record: Record) -> None:
     """Reports a backlogged payment as settled one master block before its last credit."""
     for block in (block for blocks in record.blocks for block in blocks):
@@ -140,6 +154,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("header_chain", lambda r: r.blocks[0][5]["header"].update(parent_hash="00")),
     ("block_changed", lambda r: r.events["export"][0]["blocks"][3].reverse()),
     ("answer_changed", change_final_answer),
+    ("answer_changed", undo_settlement),
     ("answer_false", lambda r: find_result(r, "settled")["answer"].update(status="expired")),
     ("answer_false", lambda r: find_result(r, "failed")["answer"].update(status="settled")),
     ("settled_early", settle_backlog_early),

@@ -24,6 +24,11 @@ REFUSAL_CODES = {
 }
 
 
+def awaits_credit(event: Json) -> bool:
+    """Whether the request of `event` asks for more than the debit."""
+    return event.get("request") != "debited" and event.get("wait") != "debited"
+
+
 class AnswerChecker:
     def __init__(self, record: Record, ledger: Ledger, report: Report, clock_skew_ms: int) -> None:
         self.events = record.events
@@ -100,13 +105,17 @@ class AnswerChecker:
         self.require(is_valid, "refusal", event)
 
     def check_stability(self, event: Json) -> None:
-        """Only `debited` may be given beside another status, `settled` or `bounced`."""
+        """Only `debited` may turn into another status, `settled` or `bounced`, and never back."""
         first = self.final_answers.setdefault(event["id"], event)
         statuses = {first["answer"]["status"], event["answer"]["status"]}
         is_stable = len(statuses) == 1 or {"debited"} < statuses < set(DEBITED_STATUSES)
         # Release 0.3.0 called a bounced payment `settled`. `check_truth` verifies both answers.
         flags = [bool(each["answer"].get("is_credit_unproved")) for each in (first, event)]
         is_stable |= statuses == {"settled", "bounced"} and flags == [False, True]
+        if statuses > {event["answer"]["status"]} == {"debited"} and awaits_credit(event):
+            # Another gateway may lag, and on a busy machine so may a restarted one.
+            is_later = event["gateway"] == first["gateway"] and event["sent_ms"] > first["at_ms"]
+            is_stable &= not is_later or self.events["traffic"][0]["is_short"]
         self.require(is_stable, "answer_changed", first, "then", event)
         if first["answer"]["status"] == "debited":
             self.final_answers[event["id"]] = event

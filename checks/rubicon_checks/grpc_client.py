@@ -121,7 +121,7 @@ class GrpcClient:
                 for answer in map(convert_result, response.results):
                     results.append(answer)
                     if payment := by_index.get(answer["index"]):
-                        self.record_result(payment, "stream", sent_ms, answer)
+                        self.record_result(payment, "stream", sent_ms, answer, wait)
         except grpc.RpcError as error:
             code = error.code().name
         self.writer.write_event(
@@ -144,9 +144,11 @@ class GrpcClient:
             answer = {"error": error.code().name}
         self.record_result(payment, "grpc_status", sent_ms, answer)
 
-    def record_result(self, payment: Json, request: str, sent_ms: int, answer: Json) -> None:
+    def record_result(
+        self, payment: Json, request: str, sent_ms: int, answer: Json, wait: str | None = None
+    ) -> None:
         is_forged = answer.get("status") == "refused" and not has_valid_signature(payment)
-        fields = {"id": payment["id"], "request": request, "is_forged": is_forged}
+        fields = {"id": payment["id"], "request": request, "wait": wait, "is_forged": is_forged}
         self.writer.write_event(
             "result", gateway=self.url, sent_ms=sent_ms, answer=answer, **fields
         )

@@ -39,6 +39,8 @@ class RunParameters:
     """Runs `floods.py` throughout the traffic. That excuses no delay."""
     max_clock_lag_s: int = 0
     """How far the wall clock of a gateway's host is ever set back."""
+    max_outage_s: int = 0
+    """The longest round of a schedule, up to 60 s. It extends the deadline of a result."""
     is_short: bool = False
     """A small chain, one client per shape, and no check of any delay."""
 

@@ -107,6 +107,7 @@ class Ledger:
         self.by_account: defaultdict[str, list[Entry]] = defaultdict(list)
         self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
         self.last_lts: dict[str, int] = {}
+        self.upgrades = record.events["upgrade"]
         self.version_1_skips: defaultdict[str, list[range]] = defaultdict(list)
         self.fees = 0
         # By fee pool: the `total_fees` of its shard's last replayed block.
@@ -124,6 +125,11 @@ class Ledger:
     def get_account(self, address: str, height: int) -> Account:
         history = self.get_history(address)
         return history[bisect_right(history, height, key=lambda item: item[0]) - 1][1]
+
+    def get_version(self, block: Json) -> int:
+        epoch = block["header"]["epoch"]
+        raised = [event["protocol_version"] for event in self.upgrades if event["epoch"] <= epoch]
+        return max([get_protocol_version(self.genesis, block), *raised])
 
     def get_block(self, shard: int, height: int) -> Json | None:
         return self.blocks[shard][height - 1] if 0 < height <= len(self.blocks[shard]) else None
@@ -201,7 +207,7 @@ class Ledger:
         self.report.require(actual == expected, "header_totals", expected, header)
         self.check_position(block)
         state_root = self.trees[shard].compute_root()
-        input_hashes = compute_input_hashes(block, get_protocol_version(self.genesis, block))
+        input_hashes = compute_input_hashes(block, self.get_version(block))
         self.check_hashes(block, state_root=state_root, **input_hashes)
         leaves = [leaf for _, leaf in sorted(self.leaves.items())]
         self.check_hashes(block, outcomes_root=compute_list_root(leaves))
@@ -239,7 +245,7 @@ class Ledger:
     def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
         source, lt, previous_balance = message["source"], message["lt"], account.balance
         context = f"shard {block['shard']} height {block['height']} lt {lt}:"
-        version = get_protocol_version(self.genesis, block)
+        version = self.get_version(block)
         is_later = lt > max(self.last_lts.get(address, 0), source.get("emitted_lt", 0))
         self.report.require(is_later, "logical_time", context, message)
         self.last_lts[address] = max([lt, *(emitted["lt"] for emitted in message["emitted"])])

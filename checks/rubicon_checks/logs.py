@@ -8,8 +8,7 @@ from .record import Report
 
 EXPECTED_HOST_LINE = re.compile(
     r"started \d+ processes|ready|\S+ (has left the chain|waits for a change that adds it)"
-    # A joining host reports each API that does not answer.
-    r"|http://\S+: .*"
+    r"|retrying join_api_urls: .*"
 )
 
 

@@ -160,6 +160,7 @@ class Recorder:
     def run_traffic(self, parameters: RunParameters) -> None:
         start_s = time.monotonic()
         deadline = start_s + parameters.duration_s
+        self.shared.result_timeout_ms += parameters.max_outage_s * 1000
         probes = {get_shard(w.address, len(self.followers)): w for w in self.wallets}
         others = (wallet for wallet in self.wallets if wallet not in probes.values())
 

@@ -95,7 +95,11 @@ def load_schedule(path: Path) -> Schedule:
                 for step in steps
             ]
         )
-    parameters = RunParameters(**content, max_clock_lag_s=compute_max_clock_lag_s(rounds))
+    parameters = RunParameters(
+        **content,
+        max_clock_lag_s=compute_max_clock_lag_s(rounds),
+        max_outage_s=min(60, max(int(steps[-1].at_s - steps[0].at_s) for steps in rounds)),
+    )
     for steps in rounds:
         validate_round(steps, parameters.committee_size)
     return Schedule(parameters, rounds)

@@ -15,8 +15,8 @@ from .record import FINAL_STATUSES, get_time_ms
 
 Client = TypeVar("Client", bound="Shapes")
 LONG_LIFETIME_MS = 3_600_000
-# A result is due within 45 s of a running chain. Injected outages count only against the second.
-MAX_RESULT_BLOCKS, RESULT_TIMEOUT_MS = 75, 120_000
+# A result is due within 45 s of a running chain, and within 60 s that include injected outages.
+MAX_RESULT_BLOCKS, RESULT_TIMEOUT_MS = 75, 60_000
 
 
 class SharedState:
@@ -31,6 +31,7 @@ class SharedState:
         self.protocol_versions = [0] * chain["shard_count"]
         self.master_refs = [0] * chain["shard_count"]
         self.block_times_ms: list[list[int]] = [[] for _ in range(chain["shard_count"])]
+        self.result_timeout_ms = RESULT_TIMEOUT_MS
         self.chain_id: str = chain["chain_id"]
         self.fee = int(chain["fee"])
         self.fee_lock = ReadWriteLock()
@@ -49,7 +50,7 @@ class SharedState:
         """Raises `TimeoutError` if the result of `payment`, first sent at `sent_ms`, is overdue."""
         block_count = max(len(times) - bisect(times, sent_ms) for times in self.block_times_ms)
         elapsed_ms = get_time_ms() - sent_ms
-        if block_count > MAX_RESULT_BLOCKS or elapsed_ms > RESULT_TIMEOUT_MS:
+        if block_count > MAX_RESULT_BLOCKS or elapsed_ms > self.result_timeout_ms:
             raise TimeoutError(f"no result in {block_count} blocks and {elapsed_ms} ms: {payment}")
 
     def has_version(self, version: int) -> bool:

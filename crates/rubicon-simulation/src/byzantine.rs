@@ -67,7 +67,7 @@ impl Cluster {
     /// Waits until every node has read the flood of `id`. A recipient paces the connection of a
     /// flooding peer, so the buffered part delays that peer's later messages.
     pub(crate) async fn wait_for_flood_end(&self, id: NodeId) {
-        const TIMEOUT_MS: u64 = 120_000;
+        const TIMEOUT_MS: u64 = 30_000;
         let (deadline_ms, Some(node)) = (self.get_elapsed_ms() + TIMEOUT_MS, self.get_node(id))
         else {
             return;

@@ -41,6 +41,8 @@ struct HistoryState {
     nodes_with_data_loss: BTreeSet<NodeId>,
     /// The views whose votes a device rollback has erased. Their validators cannot detect that.
     rolled_back_views: BTreeSet<VoteKey>,
+    /// Whether even a vote that no process remembers must not conflict with a later one.
+    forbids_forgotten_votes: bool,
     /// By recipient: the (origin, epoch, view) of each vote that its current process has received.
     received_votes: BTreeMap<NodeId, BTreeSet<VoteKey>>,
     /// Each validator's first-round vote per epoch and view.
@@ -98,7 +100,7 @@ impl History {
             let is_forgotten = state.rolled_back_views.remove(&key)
                 && !(state.received_votes.values()).any(|votes| votes.contains(&key));
             (state.received_votes.entry(delivery.recipient).or_default()).insert(key);
-            if is_forgotten {
+            if is_forgotten && !state.forbids_forgotten_votes {
                 state.notarize_votes.remove(&key);
                 state.closing_votes.remove(&key);
             }
@@ -123,6 +125,11 @@ impl History {
     pub(crate) fn allow_conflicting_votes(&self, id: NodeId) {
         self.record_corruption(id, Channel::Consensus);
         self.record_data_loss(id);
+    }
+
+    /// Makes every conflicting vote of an honest validator fail the run, even after a device rollback.
+    pub fn forbid_forgotten_votes(&self) {
+        self.0.lock().forbids_forgotten_votes = true;
     }
 
     pub(crate) fn record_data_loss(&self, id: NodeId) {

@@ -3,12 +3,12 @@
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{CREDIT_WORK, MAX_FORWARD_HOPS};
 use rubicon_replica::ShardStatus;
-use rubicon_types::{NodeId, TICK_MS};
+use rubicon_types::{MAX_UNFINALIZED_BLOCKS, NodeId, TICK_MS};
 
 use crate::Cluster;
 
-/// The documented bound after a restart of every process, which is the slowest case.
-const RESUME_TIMEOUT_MS: u64 = 10_000;
+/// The bound of P4.
+const RESUME_TIMEOUT_MS: u64 = 5_000;
 /// The documented bound for a validator that lost its disk.
 const CATCH_UP_TIMEOUT_MS: u64 = 60_000;
 /// Covers the longest payment lifetime and a backlog under tiny limits.
@@ -20,6 +20,21 @@ const MAX_FAILBACK_DELAY_MS: u64 = 512 * TICK_MS;
 /// The time from the end of a failback delay until the failback is final.
 const FAILBACK_TIMEOUT_MS: u64 = 8 * TICK_MS;
 const SETTLE_TIMEOUT_MS: u64 = 10_000;
+
+impl Cluster {
+    /// Waits until every shard has a final block that was not even certified at the call.
+    ///
+    /// # Panics
+    ///
+    /// Panics unless blocks resume within the 5 s of P4, and then keep their cadence.
+    pub async fn wait_for_resumption(&self) {
+        let later_count = MAX_UNFINALIZED_BLOCKS as u64;
+        futures::join!(
+            self.wait_for_blocks(1, RESUME_TIMEOUT_MS),
+            self.wait_for_blocks(1 + later_count, RESUME_TIMEOUT_MS + later_count * TICK_MS)
+        );
+    }
+}
 
 pub(crate) async fn check_recovery(cluster: &Cluster) {
     let nodes = cluster.chain.list_nodes();
@@ -36,7 +51,7 @@ pub(crate) async fn check_recovery(cluster: &Cluster) {
     }
     tracing::info!("all faults have ended");
 
-    cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
+    cluster.wait_for_resumption().await;
     cluster.wait_for_activation(CATCH_UP_TIMEOUT_MS).await;
     wait_for_catch_up(cluster).await;
 

@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
 use rubicon_runtime::SimulatedCpu;
-use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, Role, VoteScheme};
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, PROTOCOL_VERSION, Role, VoteScheme};
 use tokio::sync::oneshot;
 
 use crate::message_faults::{DeliveryFilter, MessageFaults};
@@ -56,7 +56,7 @@ pub fn run_seed(seed: u64) -> Report {
 
 /// Recovery must not depend on the faulty validators or on any one collator.
 async fn check_progress_without(cluster: &Cluster, faulty_validators: &[u16]) {
-    // The documented bounds for a restart, a leader change and a collator failover, added up.
+    // The known issue checks-2: the waits for silent peers add up, and can exceed the 5 s of P4.
     const TIMEOUT_MS: u64 = 10_000 + 2_000 + 3_000;
     let shard = cluster.choose_item(&cluster.chain.list_shards());
     let collator = cluster.choose_item(&cluster.chain.list_collators(shard));
@@ -81,9 +81,7 @@ async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: 
     const DURATION_MS: u64 = 8_000;
     /// The bound of P4.
     const MAX_GAP_MS: u64 = 5_000;
-    cluster
-        .wait_for_blocks(MAX_UNFINALIZED_BLOCKS as u64 + 1, 15_000)
-        .await;
+    cluster.wait_for_resumption().await;
     cluster.wait_for_activation(60_000).await;
     let nodes = cluster.chain.list_nodes();
     let is_ready = |id: &NodeId| cluster.get_node(*id).is_some_and(|node| node.is_ready());
@@ -119,9 +117,11 @@ async fn check_progress_under_misbehavior(cluster: &Cluster, faulty_validators: 
         gap_ms <= MAX_GAP_MS,
         "no block for {gap_ms} ms under {misbehavior:?}"
     );
-    for &id in misbehavior.floods.keys() {
-        cluster.wait_for_flood_end(id).await;
-    }
+    let floods = (misbehavior.floods.keys()).map(|id| cluster.wait_for_flood_end(*id));
+    futures::join!(
+        cluster.wait_for_resumption(),
+        futures::future::join_all(floods)
+    );
 }
 
 fn draw_parameters(seed: u64) -> ChainParameters {
@@ -167,7 +167,11 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         } else {
             VoteScheme::Ed25519
         },
-        protocol_version: rubicon_types::PROTOCOL_VERSION,
+        protocol_version: match seed % 10 {
+            7 => 2,
+            8 | 9 => 3,
+            _ => PROTOCOL_VERSION,
+        },
         execution_rounds: 0,
         limits: if rng.random_bool(0.7) {
             tiny_limits
@@ -222,6 +226,10 @@ async fn change_config_randomly(cluster: &Cluster) {
 /// that ends the epoch before them.
 async fn change_members_randomly(cluster: &Cluster, faulty_validators: &[u16]) {
     const ACTIVATION_TIMEOUT_MS: u64 = 12_000;
+    // Version 2 cannot change its members.
+    if !cluster.chain.genesis.config.has_v3_rules() {
+        return;
+    }
     for _ in 0..cluster.choose_item(&[0, 0, 1, 2, 3, 5]) {
         cluster.sleep_ms(cluster.draw_number(0..=5_000)).await;
         let signed = cluster.sign_member_changes(&draw_member_changes(cluster));

@@ -10,7 +10,7 @@ use crate::{
     client::{CALL_TIMEOUT, FLUSH_INTERVAL_MS},
 };
 
-/// A block looks pruned for a moment if its few remaining holders fail.
+/// The known issue checks-3: a block reads as pruned while its few remaining holders fail.
 const MAX_FALSE_REFUSALS: u32 = 8;
 
 impl Cluster {

@@ -36,7 +36,7 @@ const IMPURE_PATHS: &[&str] = &[
     "std::time::SystemTime",
     "tokio",
 ];
-/// Enumerations without behaviour, which actions name.
+/// Constants, and enumerations without behaviour that actions name.
 const PURE_PATHS: &[&str] = &[
     "rubicon_network::MAX_CONTROL_MESSAGE_BYTES",
     "rubicon_network::Channel",

@@ -109,6 +109,19 @@ fn timeout_expires_even_if_every_master_block_is_late() {
 }
 
 #[test]
+fn verifiers_votes_replace_an_owner_within_five_late_master_blocks() {
+    for protocol_version in [3, 4] {
+        let mut chain = start_chain(1, protocol_version);
+        for _ in 0..5 {
+            chain.now_ms += 2 * TICK_MS;
+            chain.submit_readiness(1);
+            chain.run_ticks(1, |_, _| false);
+        }
+        assert_eq!(chain.get_ownership(), (1, 1));
+    }
+}
+
+#[test]
 fn slow_start_keeps_the_owner_and_a_missing_owner_is_replaced() {
     let mut chain = Chain::new(1);
     chain.run_ticks(7, |_, _| false);

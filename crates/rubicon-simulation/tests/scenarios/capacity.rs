@@ -145,7 +145,7 @@ async fn submit_load(cluster: &Cluster, shard: ShardId, load: Load, answers: &Ar
 
 /// The longest interval between two blocks of a shard, and the payments per second, in the blocks of
 /// the `duration_ms` after `start_ms`.
-fn measure_blocks(cluster: &Cluster, start_ms: u64, duration_ms: u64) -> (u64, u64) {
+pub fn measure_blocks(cluster: &Cluster, start_ms: u64, duration_ms: u64) -> (u64, u64) {
     let (mut max_interval_ms, mut payment_count) = (0, 0);
     for shard in (0..SHARD_COUNT).map(ShardId) {
         let blocks = cluster.history.list_blocks(shard);

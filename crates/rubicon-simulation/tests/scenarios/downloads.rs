@@ -21,15 +21,19 @@ use crate::{
 
 /// How the peers answer one replica of `SOURCE`.
 #[derive(Default)]
-struct Providers {
+pub(crate) struct Providers {
     /// The first response with a snapshot. It replaces every later one.
-    snapshot: Option<Bytes>,
+    pub snapshot: Option<Bytes>,
     /// Until this is set, the responses with a snapshot are dropped.
-    is_snapshot_released: bool,
+    pub is_snapshot_released: bool,
     /// Whether blocks lack their batches until the snapshot is released.
-    omits_batches: bool,
+    pub omits_batches: bool,
+    /// Whether only `faulty_provider` omits them.
+    pub has_honest_providers: bool,
+    /// The first provider of a block with batches.
+    pub faulty_provider: Option<NodeId>,
     /// The blocks up to this height are not served.
-    pruned_height: u64,
+    pub pruned_height: u64,
 }
 
 impl Providers {
@@ -51,6 +55,9 @@ impl Providers {
         if self.omits_batches
             && !self.is_snapshot_released
             && let Ok(Some(mut block)) = decode::<Option<BlockResponse>>(&delivery.payload)
+            && (!self.has_honest_providers
+                || !block.body.batch_hashes.is_empty()
+                    && *self.faulty_provider.get_or_insert(delivery.origin) == delivery.origin)
         {
             block.body.batch_hashes.clear();
             return Some(encode(&Some(block)).into());
@@ -67,7 +74,7 @@ fn decode_snapshot_header(payload: &[u8]) -> Option<Header> {
 
 /// Wipes a verifier. During its download, settles a payment from an account that is not in the
 /// genesis. Returns the verifier, its providers, and a height at or above the payment's.
-async fn pay_during_download(
+pub(crate) async fn pay_during_download(
     cluster: &Cluster,
     providers: Providers,
 ) -> (NodeId, Arc<Mutex<Providers>>, u64) {

@@ -243,7 +243,7 @@ fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
 }
 
 /// Stops every node between two master blocks, logs an upgrade's start, and starts them again.
-async fn upgrade_stopped_chain(cluster: &Cluster) {
+pub(crate) async fn upgrade_stopped_chain(cluster: &Cluster) {
     let (chain, nodes) = (&cluster.chain, cluster.chain.list_nodes());
     cluster.wait_for_blocks(1, 5_000).await;
     cluster.sleep_ms(TICK_MS / 2).await;

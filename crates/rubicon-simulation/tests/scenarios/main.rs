@@ -21,7 +21,9 @@ mod reconfiguration;
 mod resources;
 mod restores;
 mod seeds;
+mod slow_restarts;
 mod sync;
+mod upgrades;
 mod votes;
 
 use rubicon_client::proto::PaymentStatus;

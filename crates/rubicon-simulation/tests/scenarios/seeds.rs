@@ -8,6 +8,11 @@ fn first_seeds_pass() {
 }
 
 #[test]
+fn seeds_of_earlier_protocol_versions_pass() {
+    (7..10).for_each(|seed| drop(run_seed(seed)));
+}
+
+#[test]
 fn one_seed_run_twice_gives_the_same_report() {
     assert_eq!(run_seed(6), run_seed(6));
 }

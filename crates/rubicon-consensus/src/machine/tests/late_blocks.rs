@@ -40,7 +40,7 @@ impl Fixture {
             .collect()
     }
 
-    fn receive_certificates(&mut self, collator: usize, certificates: Vec<CertifiedHeader>) {
+    pub fn receive_certificates(&mut self, collator: usize, certificates: Vec<CertifiedHeader>) {
         let (origin, message) = (
             self.get_collator(collator),
             Submission::Certificates(certificates),

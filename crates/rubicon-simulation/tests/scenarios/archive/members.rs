@@ -23,6 +23,14 @@ async fn replace_members(cluster: &Cluster) {
 }
 
 async fn wait_for_retirements(cluster: &Cluster, expected_count: u64) {
+    // A hot account executes 8 credits per block.
+    let shards = &cluster.get_master_state().shards;
+    let backlogs = shards
+        .iter()
+        .map(|entry| entry.header.progress.backlog_count);
+    let timeout_ms =
+        10_000.max(2_000 + backlogs.max().unwrap().div_ceil(8) * rubicon_types::TICK_MS);
+    let start_ms = cluster.get_elapsed_ms();
     // The traffic keeps ranges open, and members stay until those have passed their epoch's end.
     let find_oldest_key = || {
         let state = cluster.get_master_state();
@@ -49,6 +57,11 @@ async fn wait_for_retirements(cluster: &Cluster, expected_count: u64) {
     }
     let have_retired = || cluster.get_event_count("node retired") == expected_count;
     (cluster.wait_until("the old members retire", 1_000, have_retired)).await;
+    let elapsed_ms = cluster.get_elapsed_ms() - start_ms;
+    assert!(
+        elapsed_ms <= timeout_ms,
+        "the old members retired after {elapsed_ms} ms"
+    );
 }
 
 #[test]

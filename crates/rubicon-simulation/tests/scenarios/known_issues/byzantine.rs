@@ -18,6 +18,7 @@ use crate::{
     SOURCE,
     admission::get_admission,
     create_pruning_parameters, create_tiny_parameters,
+    downloads::{Providers, pay_during_download},
     epochs::{change_epoch, isolate_collator},
     get_header,
     mock_collator::MockCollator,
@@ -241,5 +242,51 @@ fn verifiers_refuse_a_block_that_starves_its_credits() {
             votes.len()
         );
         mock.stop();
+    });
+}
+
+/// known-22: validators require a block only a tick after they have forwarded its certificate.
+#[test]
+#[should_panic(expected = "a leader that omits a shard in every other tick keeps delaying it")]
+fn leader_that_omits_a_shard_is_replaced() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let (leader, runtime) = (cluster.find_leader().unwrap(), cluster.runtime.clone());
+        let owner = cluster.get_owner(SOURCE);
+        let is_late =
+            || cluster.runtime.now_ms() > get_header(cluster, SOURCE).chain_time_ms + 2 * TICK_MS;
+        assert!(!poll_until(cluster, 2_000, is_late).await);
+        cluster.set_filter(move |delivery| {
+            let is_ignored = delivery.recipient == leader
+                && (runtime.now_ms() / TICK_MS).is_multiple_of(2)
+                && (delivery.channel == Channel::Submission
+                    || (delivery.origin, delivery.channel) == (owner, Channel::Tick));
+            (!is_ignored).then_some(delivery.payload)
+        });
+        cluster.sleep_ms(5_000).await;
+        assert!(
+            !poll_until(cluster, 3_000, is_late).await,
+            "a leader that omits a shard in every other tick keeps delaying it by a tick"
+        );
+    });
+}
+
+/// known-22: a replica logs the batches of new blocks unverified while it downloads a snapshot.
+#[test]
+#[should_panic(expected = "one provider's false batches make the snapshot useless")]
+fn false_batches_of_one_provider_do_not_spoil_a_download() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        let providers = Providers {
+            omits_batches: true,
+            has_honest_providers: true,
+            ..Providers::default()
+        };
+        let (joiner, providers, height) = pay_during_download(cluster, providers).await;
+        providers.lock().pruned_height = height;
+        let is_ready = || cluster.get_node(joiner).is_some_and(|node| node.is_ready());
+        assert!(
+            poll_until(cluster, 10_000, is_ready).await,
+            "one provider's false batches make the snapshot useless"
+        );
     });
 }

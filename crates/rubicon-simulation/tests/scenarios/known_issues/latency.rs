@@ -1,20 +1,16 @@
-//! Distant peers.
+//! Distant peers and slow disks.
 
 use std::time::Duration;
 
-use rubicon_network::simulated::LinkConditions;
 use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
 use super::shard_resumes_within;
-use crate::{SOURCE, warm_up};
-
-fn create_link(round_trip_ms: u64) -> LinkConditions {
-    LinkConditions {
-        latency: Duration::from_millis(round_trip_ms / 2),
-        ..LinkConditions::default()
-    }
-}
+use crate::{
+    SOURCE,
+    slow_restarts::{measure_restarts, measure_resumption, set_max_sync_delay, set_round_trip},
+    warm_up,
+};
 
 /// history-3: catching up takes more round trips than fit into 5 s on the slowest supported network.
 #[test]
@@ -22,7 +18,7 @@ fn create_link(round_trip_ms: u64) -> LinkConditions {
 fn needed_verifier_catches_up_within_five_seconds() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         warm_up(cluster, Traffic::default()).await;
-        cluster.fabric.set_conditions(create_link(450));
+        set_round_trip(cluster, 450);
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         cluster.kill_node(verifiers[0]);
         cluster.wait_for_blocks(60, 120_000).await;
@@ -33,5 +29,99 @@ fn needed_verifier_catches_up_within_five_seconds() {
             shard_resumes_within(cluster, 5_000 + TICK_MS).await,
             "a verifier that is 60 blocks behind stalls its shard for over 5 s"
         );
+    });
+}
+
+/// history-3: all shards of a process share its limit of 256 concurrent block downloads.
+#[test]
+#[should_panic(expected = "a verifier of 64 shards that is 55 blocks behind stalls them")]
+fn needed_verifier_of_many_shards_catches_up_within_five_seconds() {
+    let measure_delay_ms = |shard_count| {
+        let parameters = ChainParameters {
+            shard_count,
+            accounts_per_shard: 2,
+            ..ChainParameters::default()
+        };
+        let mut delay_ms = 0;
+        run_scenario(1, parameters, async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.kill_node(verifiers[0]);
+            cluster.wait_for_blocks(55, 60_000).await;
+            set_round_trip(cluster, 160);
+            cluster.kill_node(verifiers[1]);
+            cluster.sleep_ms(1_000).await;
+            cluster.start_node(verifiers[0]);
+            delay_ms = measure_resumption(cluster).await;
+            set_round_trip(cluster, 2);
+        });
+        delay_ms
+    };
+    assert!(measure_delay_ms(2) <= 5_000);
+    let delay_ms = measure_delay_ms(64);
+    assert!(
+        delay_ms <= 5_000,
+        "a verifier of 64 shards that is 55 blocks behind stalls them for {delay_ms} ms"
+    );
+}
+
+/// history-3: on the slowest supported network, even a short stop takes over 5 s to recover from.
+#[test]
+#[should_panic(expected = "at a round trip of 499 ms, blocks resume after")]
+fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
+    for seed in 1..=3 {
+        run_scenario(seed, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            set_round_trip(cluster, 499);
+            let delay_ms = measure_restarts(cluster).await;
+            assert!(
+                delay_ms <= 5_000,
+                "at a round trip of 499 ms, blocks resume after {delay_ms} ms"
+            );
+            set_round_trip(cluster, 2);
+        });
+    }
+}
+
+/// checks-1: the master chain adapts to slow syncs, but hardly any shard block becomes final.
+#[test]
+#[should_panic(expected = "with slow syncs, the shard advanced in only")]
+fn shard_advances_with_slow_syncs_on_a_needed_validator() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.kill_node(verifiers[0]);
+        let set_sync_delay = |delay| cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
+        set_sync_delay(Duration::from_secs(2));
+        cluster.sleep_ms(20_000).await;
+        let (master_height, height) = (
+            cluster.get_master_state().height,
+            cluster.get_height(SOURCE),
+        );
+        cluster.sleep_ms(60_000).await;
+        let master_count = cluster.get_master_state().height - master_height;
+        let block_count = cluster.get_height(SOURCE) - height;
+        assert!(master_count >= 12);
+        assert!(
+            2 * block_count >= master_count,
+            "with slow syncs, the shard advanced in only {block_count} of {master_count} master blocks"
+        );
+        set_sync_delay(Duration::from_millis(1));
+    });
+}
+
+/// checks-1: syncs that are slower than a tick also delay each restart.
+#[test]
+#[should_panic(expected = "with syncs of up to 700 ms, blocks resume after")]
+fn blocks_resume_within_five_seconds_with_slow_syncs() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        set_max_sync_delay(cluster, 700);
+        let delay_ms = measure_restarts(cluster).await;
+        assert!(
+            delay_ms <= 5_000,
+            "with syncs of up to 700 ms, blocks resume after {delay_ms} ms"
+        );
+        set_max_sync_delay(cluster, 8);
     });
 }

@@ -3,6 +3,7 @@
 use rubicon_admission::PaymentQuery;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::Action;
+use rubicon_replica::ReadError;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
@@ -11,6 +12,7 @@ use crate::{
     admission::get_admission,
     create_pruning_parameters,
     resources::{BLOCK_KIND, list_records},
+    sync::wait_until_ready,
     wait_for_answer, warm_up,
 };
 
@@ -140,6 +142,34 @@ fn recent_result_survives_pruning() {
             prove_status().await,
             Ok(PaymentStatus::Debited),
             "a result that is 60 s old is unavailable"
+        );
+    });
+}
+
+/// checks-3: a block counts as pruned once a quorum of its verifiers lacks it.
+#[test]
+#[should_panic(expected = "a block reads as pruned while its last holder is down")]
+fn block_is_not_reported_as_pruned_while_its_last_holder_is_down() {
+    // The standby of `SOURCE`, and the only node that never prunes.
+    const HOLDER: NodeId = NodeId(1);
+    let mut parameters = create_pruning_parameters();
+    parameters.disk_budgets_bytes = parameters.disk_budgets_bytes.repeat(7);
+    parameters.disk_budgets_bytes[HOLDER.index()] = 1 << 30;
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let height = cluster.get_height(SOURCE);
+        cluster.wait_for_blocks(100, 100_000).await;
+        let replica = cluster
+            .get_replica(cluster.get_owner(SOURCE), SOURCE)
+            .unwrap();
+        cluster.kill_node(HOLDER);
+        let error = replica.read_final_block(height).await.err();
+        cluster.start_node(HOLDER);
+        wait_until_ready(cluster, HOLDER, 10_000).await;
+        replica.read_final_block(height).await.unwrap();
+        assert!(
+            !matches!(error, Some(ReadError::Pruned)),
+            "a block reads as pruned while its last holder is down"
         );
     });
 }

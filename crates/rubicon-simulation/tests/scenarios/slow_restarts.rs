@@ -1,0 +1,77 @@
+//! Restarts on slow links and slow disks.
+
+use std::time::Duration;
+
+use rubicon_network::simulated::LinkConditions;
+use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
+
+use crate::{SOURCE, sync::wait_until_ready, warm_up};
+
+pub(crate) fn set_round_trip(cluster: &Cluster, round_trip_ms: u64) {
+    cluster.fabric.set_conditions(LinkConditions {
+        latency: Duration::from_micros(round_trip_ms * 500),
+        ..LinkConditions::default()
+    });
+}
+
+pub(crate) fn set_max_sync_delay(cluster: &Cluster, delay_ms: u64) {
+    let delay = Duration::from_millis(delay_ms);
+    for id in cluster.chain.list_nodes() {
+        cluster.get_disk(id).set_sync_delay(delay / 2..=delay);
+    }
+}
+
+/// Returns the time until every shard has a final block of a later tick.
+pub(crate) async fn measure_resumption(cluster: &Cluster) -> u64 {
+    let start_ms = cluster.runtime.now_ms();
+    let have_resumed = || {
+        let state = cluster.get_master_state();
+        (state.shards.iter()).all(|entry| entry.header.chain_time_ms >= start_ms)
+    };
+    (cluster.wait_until("every shard resumes", 30_000, have_resumed)).await;
+    cluster.runtime.now_ms() - start_ms
+}
+
+/// Restarts one validator at a time, then two together, and then every node. Returns the longest
+/// time from a restart until every shard has a new final block.
+pub(crate) async fn measure_restarts(cluster: &Cluster) -> u64 {
+    let (validators, mut max_delay_ms) = (cluster.chain.list_verifiers(SOURCE), 0);
+    let nodes = cluster.chain.list_nodes();
+    for stopped in (validators.chunks(1).chain(validators.chunks(2))).chain([&nodes[..]]) {
+        let duration_ms = cluster.draw_number(2_000..=6_000);
+        (cluster.inject_fault(stopped, Fault::PowerLoss, duration_ms)).await;
+        max_delay_ms = max_delay_ms.max(measure_resumption(cluster).await);
+        for id in &nodes {
+            wait_until_ready(cluster, *id, 60_000).await;
+        }
+    }
+    max_delay_ms
+}
+
+// Beyond 100 ms, the known issues history-3 and checks-1 miss the 5 s of P4. Their tests assert that bound.
+
+#[test]
+fn chain_survives_restarts_at_every_supported_round_trip() {
+    for round_trip_ms in [100, 220, 350, 499] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            set_round_trip(cluster, round_trip_ms);
+            let delay_ms = measure_restarts(cluster).await;
+            assert!(delay_ms <= 5_000 || round_trip_ms > 100, "{delay_ms} ms");
+            set_round_trip(cluster, 2);
+        });
+    }
+}
+
+#[test]
+fn chain_survives_restarts_with_slow_syncs() {
+    for sync_ms in [100, 500] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            set_max_sync_delay(cluster, sync_ms);
+            let delay_ms = measure_restarts(cluster).await;
+            assert!(delay_ms <= 5_000 || sync_ms > 100, "{delay_ms} ms");
+            set_max_sync_delay(cluster, 8);
+        });
+    }
+}
