@@ -90,15 +90,29 @@ struct FabricState {
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// Tasks to wake when a link is unblocked. A list, so that they wake in a reproducible order.
     blocked_tasks: Vec<oneshot::Sender<()>>,
-    uplinks: BTreeMap<NodeId, Uplink>,
+    uplinks: BTreeMap<NodeId, AccessLink>,
+    downlinks: BTreeMap<NodeId, AccessLink>,
     filter: Option<Filter>,
 }
 
 #[derive(Default)]
-struct Uplink {
+struct AccessLink {
     bytes_per_second: Option<u64>,
     busy_until_us: MonotonicUs,
     sent_bytes: u64,
+}
+
+impl AccessLink {
+    /// Returns the time at which the link has transmitted `byte_count` more bytes.
+    fn reserve_bytes(&mut self, now_us: MonotonicUs, byte_count: u64) -> MonotonicUs {
+        self.sent_bytes += byte_count;
+        let Some(bytes_per_second) = self.bytes_per_second else {
+            return now_us;
+        };
+        self.busy_until_us =
+            self.busy_until_us.max(now_us) + byte_count * 1_000_000 / bytes_per_second.max(1);
+        self.busy_until_us
+    }
 }
 
 impl Fabric {
@@ -182,6 +196,17 @@ impl Fabric {
             .entry(node)
             .or_default()
             .bytes_per_second = bytes_per_second;
+    }
+
+    /// Limits the total rate at which `node` receives; `None` removes the limit.
+    pub fn set_downlink_rate(&self, node: NodeId, bytes_per_second: Option<u64>) {
+        let mut state = self.state.lock();
+        state.downlinks.entry(node).or_default().bytes_per_second = bytes_per_second;
+    }
+
+    /// Returns the number of bytes that were sent to `node`.
+    pub fn get_received_bytes(&self, node: NodeId) -> u64 {
+        (self.state.lock().downlinks.get(&node)).map_or(0, |downlink| downlink.sent_bytes)
     }
 
     /// Returns the number of bytes that `node` has sent.
@@ -293,17 +318,14 @@ impl Path {
             + u64::from(is_lost) * RETRANSMISSION_DELAY_US
     }
 
-    /// Returns the time at which the sender's uplink has transmitted `byte_count` more bytes.
-    fn reserve_uplink(&self, now_us: MonotonicUs, byte_count: u64) -> MonotonicUs {
+    /// Returns the time at which the sender's uplink and the recipient's downlink have transmitted
+    /// `byte_count` more bytes.
+    fn reserve_links(&self, now_us: MonotonicUs, byte_count: u64) -> MonotonicUs {
         let mut state = self.fabric.state.lock();
-        let uplink = state.uplinks.entry(self.sender).or_default();
-        uplink.sent_bytes += byte_count;
-        let Some(bytes_per_second) = uplink.bytes_per_second else {
-            return now_us;
-        };
-        uplink.busy_until_us =
-            uplink.busy_until_us.max(now_us) + byte_count * 1_000_000 / bytes_per_second.max(1);
-        uplink.busy_until_us
+        let sent_at_us =
+            (state.uplinks.entry(self.sender).or_default()).reserve_bytes(now_us, byte_count);
+        let downlink = state.downlinks.entry(self.recipient).or_default();
+        sent_at_us.max(downlink.reserve_bytes(now_us, byte_count))
     }
 
     async fn wait_until_unblocked(&self) {
@@ -421,7 +443,7 @@ impl RecordWriter for PipeEnd<mpsc::Sender<TimedRecord>> {
         async move {
             let sent_at_us = self
                 .path
-                .reserve_uplink(self.runtime.monotonic_us(), record.len() as u64);
+                .reserve_links(self.runtime.monotonic_us(), record.len() as u64);
             self.sleep_until_us(sent_at_us).await;
             let arrives_at_us = sent_at_us + self.path.sample_delay_us(&self.runtime);
             // The reader reports a closed connection, once a partition lets it find out.

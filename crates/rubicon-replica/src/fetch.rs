@@ -1,6 +1,6 @@
 //! The state machine's actions that read from the master chain, the log and peers.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
@@ -18,10 +18,6 @@ use crate::{
     protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
     shard_log::MAX_UNWRITTEN_BYTES,
 };
-
-/// The blocks that all shards of a process download at once while they catch up, and their estimated messages.
-const MAX_DOWNLOAD_BLOCKS: u64 = 256;
-const MAX_DOWNLOAD_MESSAGES: u64 = 200_000;
 
 /// Fetches batches that `owner` has listed in a proposal.
 pub(crate) async fn fetch_batches<A: Application>(
@@ -47,10 +43,11 @@ pub(crate) async fn download_final_block(
     shard: &BlockStore<impl Application>,
     providers: Vec<NodeId>,
     height: u64,
+    hedge_delay: Duration,
 ) -> Option<FinalBlockId> {
     let fetch = |peer| fetch_encoded_block(shard, peer, height);
     let (id, body, batches) = (shard.process.peers)
-        .fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch)
+        .fetch_hedged(providers, hedge_delay, fetch)
         .await?;
     wait_for_disk(shard).await;
     shard
@@ -99,7 +96,8 @@ async fn fetch_encoded_block(
 }
 
 /// The number of blocks above `final_height` to download at once, going by the size of the newest one.
-fn count_concurrent_downloads(shard: &ShardContext, final_height: u64) -> u64 {
+/// Also returns their messages, if every shard of the process did the same.
+fn size_download(shard: &ShardContext, final_height: u64) -> (u64, u64) {
     let held_shards = shard
         .process
         .get_placement()
@@ -107,13 +105,18 @@ fn count_concurrent_downloads(shard: &ShardContext, final_height: u64) -> u64 {
     let shard_count = held_shards.unwrap_or_default().iter().count().max(1) as u64;
     shard.read_master_entry(|entry| {
         let header = &entry.header;
-        let message_count = u64::from(header.external_count) + u64::from(header.internal_count);
-        let block_count = MAX_DOWNLOAD_BLOCKS.min(MAX_DOWNLOAD_MESSAGES / message_count.max(1));
-        match header.height - final_height {
+        let message_count =
+            (u64::from(header.external_count) + u64::from(header.internal_count)).max(1);
+        let block_count = match header.height - final_height {
             // A snapshot will replace the further blocks.
             lag if lag > MAX_CATCH_UP_BLOCKS => 1,
-            lag => (block_count / shard_count).max(1).min(lag),
-        }
+            lag => (shard
+                .process
+                .download_window
+                .count_blocks(message_count, shard_count))
+            .min(lag),
+        };
+        (block_count, block_count * message_count * shard_count)
     })
 }
 
@@ -121,14 +124,28 @@ fn count_concurrent_downloads(shard: &ShardContext, final_height: u64) -> u64 {
 async fn download_final_blocks(
     shard: &BlockStore<impl Application>,
     heights: RangeInclusive<u64>,
+    message_count: u64,
 ) -> Vec<FinalBlockId> {
+    let started_at_ms = shard.process.runtime.monotonic_ms();
+    let block_count = heights.clone().count() as u64;
+    // A response also waits for the others of the window. One block per hedge delay stays the least rate.
+    let hedge_delay = (2 * shard
+        .process
+        .download_window
+        .estimate_duration(message_count))
+    .min(BLOCK_HEDGE_DELAY * block_count as u32)
+    .max(BLOCK_HEDGE_DELAY);
     let providers = (shard.process.peers).rank_providers(&shard.get_holders().block_providers);
-    let download = |height| download_final_block(shard, providers.clone(), height).boxed();
+    let download =
+        |height| download_final_block(shard, providers.clone(), height, hedge_delay).boxed();
     let (mut downloads, mut blocks) =
         (FuturesOrdered::from_iter(heights.map(download)), Vec::new());
     while let Some(Some(block)) = downloads.next().await {
         blocks.push(block);
     }
+    let elapsed_ms = shard.process.runtime.monotonic_ms() - started_at_ms;
+    let received_count = message_count * blocks.len() as u64 / block_count.max(1);
+    (shard.process.download_window).record_download(received_count, elapsed_ms);
     blocks
 }
 
@@ -139,7 +156,7 @@ pub(crate) async fn list_final_blocks(
     master_heights: RangeInclusive<u64>,
 ) -> Option<Vec<FinalBlockId>> {
     let (process, mut master_height) = (&shard.process, *master_heights.start());
-    let block_count = count_concurrent_downloads(shard, final_height);
+    let (block_count, message_count) = size_download(shard, final_height);
     let lacks_several_blocks = block_count > 1
         && !shard.status.borrow().is_synced
         && !shard.log.has_block_at(final_height + 2);
@@ -149,8 +166,12 @@ pub(crate) async fn list_final_blocks(
         if (lacks_several_blocks || !process.master.is_stored(master_height))
             && std::mem::take(&mut may_download)
         {
-            let blocks =
-                download_final_blocks(shard, final_height + 1..=final_height + block_count).await;
+            let blocks = download_final_blocks(
+                shard,
+                final_height + 1..=final_height + block_count,
+                message_count,
+            )
+            .await;
             if !blocks.is_empty() {
                 return Some(blocks);
             }

@@ -28,6 +28,7 @@ mod capacity;
 mod chain;
 mod config;
 mod context;
+mod download_window;
 mod driver;
 mod engines;
 mod failover;

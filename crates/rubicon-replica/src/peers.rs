@@ -21,7 +21,7 @@ use crate::{
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(150);
 /// The pause before starting over when no peer had the data. It bounds the delay once the data arrives.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
@@ -128,11 +128,21 @@ impl Peers {
         peer: NodeId,
         request: &Request,
     ) -> Result<T, FetchError> {
+        (self.request_within(peer, request, REQUEST_TIMEOUT)).await
+    }
+
+    /// Like [`Self::try_request_from`], with another `timeout`.
+    pub async fn request_within<T: BorshDeserialize>(
+        &self,
+        peer: NodeId,
+        request: &Request,
+        timeout: Duration,
+    ) -> Result<T, FetchError> {
         let request = Bytes::from(encode(request));
-        let deadline_us = self.runtime.monotonic_us() + REQUEST_TIMEOUT.as_micros() as u64;
+        let deadline_us = self.runtime.monotonic_us() + timeout.as_micros() as u64;
         loop {
             let response = (self.network)
-                .request(peer, Channel::ShardData, request.clone(), REQUEST_TIMEOUT)
+                .request(peer, Channel::ShardData, request.clone(), timeout)
                 .await;
             let delay = match response.map(|bytes| decode(&bytes)) {
                 Ok(Ok(Response::Found(value))) => return Ok(value),

@@ -9,11 +9,11 @@ use rubicon_types::{Epoch, Hash, Placement};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers,
-    service::ServiceQueue,
+    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, download_window::DownloadWindow,
+    faults::SliceFaults, peers::Peers, service::ServiceQueue,
 };
 
-const MAX_CONCURRENT_DOWNLOADS: usize = 8;
+pub(crate) const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 
 /// Signs and verifies in one epoch.
 pub(crate) struct EpochKeys {
@@ -56,6 +56,7 @@ pub(crate) struct Process {
     pub service: ServiceQueue,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
+    pub download_window: DownloadWindow,
     pub slice_faults: SliceFaults,
     pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
@@ -77,6 +78,7 @@ impl Process {
             peers,
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
+            download_window: DownloadWindow::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),

@@ -22,10 +22,12 @@ use rubicon_types::{ByteReader, NodeId};
 use tokio::sync::Notify;
 
 use crate::{
-    blocks::BlockStore,
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore},
     chain::{Chain, SharedChain},
     context::ShardContext,
     fetch::download_final_block,
+    peers::REQUEST_TIMEOUT,
+    process::MAX_CONCURRENT_DOWNLOADS,
     protocol::{Request, SnapshotChunk},
 };
 
@@ -43,7 +45,7 @@ const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
 const DOWNLOAD_GRACE_US: u64 = 5_000_000;
 /// About 2 MB/s. It counts the accounts in the final header, because a provider can claim any size.
 const DOWNLOAD_US_PER_ACCOUNT: u64 = 32;
-/// Each slow download doubles the next one's time up to this factor, since the local link may be the cause.
+/// Each slow download multiplies the next one's time up to this factor, since the local link may be the cause.
 const MAX_DOWNLOAD_TIME_FACTOR: u64 = 64;
 
 /// The snapshot that peers are downloading. It is in memory, so rotation on disk cannot cut a download short.
@@ -225,12 +227,15 @@ async fn release_served_snapshot(
 
 /// Installs a peer's snapshot if it is final and ahead of the local state.
 pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
+    // A slow download may mean a slow link, which fewer downloads then share.
+    let permit_count =
+        (*snapshots.download_time_factor.lock()).min(MAX_CONCURRENT_DOWNLOADS as u64);
     let _permit = snapshots
         .chain
         .blocks
         .process
         .download_permits
-        .acquire()
+        .acquire_many(permit_count as u32)
         .await;
     tokio::select! {
         biased;
@@ -249,7 +254,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
-        download_final_block(shard, snapshots.rank_providers(), height).await;
+        download_final_block(shard, snapshots.rank_providers(), height, BLOCK_HEDGE_DELAY).await;
         height += 1;
     }
 }
@@ -270,7 +275,7 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                 attempts.push_back((peer, u64::MAX));
                 continue;
             }
-            Err(DownloadError::TooSlow) => {
+            Err(DownloadError::TooSlow { factor }) => {
                 tracing::warn!(
                     shard = shard.id.0,
                     peer = peer.0,
@@ -278,8 +283,8 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
                 );
                 process.peers.suspect_peer(peer);
                 *snapshots.download_time_factor.lock() =
-                    MAX_DOWNLOAD_TIME_FACTOR.min(2 * time_factor);
-                continue;
+                    MAX_DOWNLOAD_TIME_FACTOR.min(factor * time_factor);
+                return None;
             }
         };
         match verify_snapshot(shard, bytes).await {
@@ -320,8 +325,8 @@ enum DownloadError {
     Unavailable,
     /// Its snapshot is more than `max_age_blocks` old.
     Outdated,
-    /// It sends below the minimum rate.
-    TooSlow,
+    /// It sends below the minimum rate, so the next download gets `factor` times as long.
+    TooSlow { factor: u64 },
 }
 
 async fn download_snapshot<A: Application>(
@@ -334,6 +339,7 @@ async fn download_snapshot<A: Application>(
         shard.read_master_entry(|entry| (entry.header.account_count, entry.header.height));
     let max_bytes = compute_max_snapshot_bytes::<A>(account_count);
     let started_at_us = shard.process.runtime.monotonic_us();
+    let timeout = SERVED_IDLE_TIMEOUT.min(REQUEST_TIMEOUT * time_factor as u32);
     let (mut bytes, mut height) = (Vec::new(), None);
     loop {
         let request = Request::Snapshot {
@@ -341,14 +347,17 @@ async fn download_snapshot<A: Application>(
             height,
             offset: bytes.len() as u64,
         };
-        let Some(chunk) = shard
-            .process
-            .peers
-            .request_from::<SnapshotChunk>(peer, &request)
-            .await
-        else {
+        let requested_at_us = shard.process.runtime.monotonic_us();
+        let response =
+            (shard.process.peers).request_within::<SnapshotChunk>(peer, &request, timeout);
+        let Ok(chunk) = response.await else {
             shard.process.peers.suspect_peer(peer);
-            return Err(DownloadError::Unavailable);
+            let elapsed_us = shard.process.runtime.monotonic_us() - requested_at_us;
+            return Err(match elapsed_us >= timeout.as_micros() as u64 {
+                // Less than one chunk per timeout is below a quarter of the minimum rate.
+                true => DownloadError::TooSlow { factor: 4 },
+                false => DownloadError::Unavailable,
+            });
         };
         if chunk.total_bytes > max_bytes || !is_useful(shard, chunk.height) {
             return Err(DownloadError::Unavailable);
@@ -365,7 +374,7 @@ async fn download_snapshot<A: Application>(
             ((account_count * DOWNLOAD_US_PER_ACCOUNT) as f64 * received_share) as u64;
         let elapsed_us = shard.process.runtime.monotonic_us() - started_at_us;
         if elapsed_us > DOWNLOAD_GRACE_US + transfer_us * time_factor {
-            return Err(DownloadError::TooSlow);
+            return Err(DownloadError::TooSlow { factor: 2 });
         }
         height = Some(chunk.height);
     }

@@ -21,6 +21,7 @@ mod reconfiguration;
 mod resources;
 mod restores;
 mod seeds;
+mod slow_links;
 mod slow_restarts;
 mod sync;
 mod upgrades;
