@@ -55,7 +55,7 @@ impl<A: Application> RecoveredChain for ArchivedChain<'_, A> {
 }
 
 fn describe_unchecked_recovery(epoch: u32, problem: &str) -> ArchiveError {
-    let reason = format!("{problem}; run an archiver until it is ready");
+    let reason = format!("{problem}; start or restart an archiver, and wait until it is ready");
     ArchiveError::new_invalid(
         format!("the archive of the recovery to epoch {epoch}"),
         reason,

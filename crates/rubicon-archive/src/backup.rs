@@ -4,6 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
+use rubicon_master::MasterState;
 use rubicon_types::{ApprovedEpochStart, EpochStart};
 
 use crate::{
@@ -75,31 +76,43 @@ impl Archive {
         }
     }
 
-    /// Fails if adding `start` would drop master blocks of this archive that `backup` never had.
+    /// Fails if `start` would drop the newest block of this archive, and `backup` neither has that
+    /// block nor a later one. The chain may then have continued without `start`.
     async fn check_added_start(&self, backup: &Self, start: &EpochStart) -> Result<()> {
+        let Some((epoch, tip)) = self.read_newest_state().await? else {
+            return Ok(());
+        };
+        if tip.config.epoch >= start.config.epoch || tip.height <= start.parent_height {
+            return Ok(());
+        }
+        let reader = StreamReader::new(Stream::new(backup, epoch, MASTER_STREAM));
+        let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
+        if ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some()
+            || (backup.read_newest_state().await?)
+                .is_some_and(|(_, other)| other.time_ms > tip.time_ms)
+        {
+            return Ok(());
+        }
+        Err(ArchiveError::Conflict(format!(
+            "the backup's epoch {} starts after master block {}, but epoch {} of the archive continues \
+             to {} and is newer, so nothing was restored. If the chain has not taken that start, use a \
+             backup from before it. Otherwise restore this backup first, into an empty archive",
+            start.config.epoch, start.parent_height, tip.config.epoch, tip.height
+        )))
+    }
+
+    /// The newest stored master state, and the epoch of its directory.
+    async fn read_newest_state(&self) -> Result<Option<(u32, Arc<MasterState>)>> {
         let names = self.list_directories("").await?;
         let epochs =
             BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch_directory(name)));
-        for &epoch in epochs.iter().rev() {
+        for epoch in epochs.into_iter().rev() {
             let directories = self.list_master_directories(epoch).await?;
-            let Some(tip) = read_nearest_state(&directories, u64::MAX).await? else {
-                continue;
-            };
-            let reader = StreamReader::new(Stream::new(backup, epoch, MASTER_STREAM));
-            let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
-            if tip.config.epoch < start.config.epoch
-                && tip.height > start.parent_height
-                && ignore_invalid(reader.find_entry(tip.height, select).await)?.is_none()
-            {
-                return Err(ArchiveError::Conflict(format!(
-                    "the backup's epoch {} starts after master block {}, but epoch {} of the archive \
-                     continues to {}, so nothing was restored; use a backup from before that start",
-                    start.config.epoch, start.parent_height, tip.config.epoch, tip.height
-                )));
+            if let Some(state) = read_nearest_state(&directories, u64::MAX).await? {
+                return Ok(Some((epoch, state)));
             }
-            break;
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Fails if the two archives hold different branches in the directory of `epoch`.

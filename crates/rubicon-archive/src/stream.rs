@@ -208,9 +208,7 @@ impl Stream {
         };
         if name.is_primary() {
             let height = name.first_height;
-            let names = self.list_overlapping_names(height..=height).await?;
-            let (_, free_height) = self.compare_entries::<T>(&names, &[]).await?;
-            if free_height <= height
+            if self.is_primary_name_free::<T>(height).await?
                 && self
                     .write_primary_object::<T>(height, bytes.clone())
                     .await?
@@ -219,6 +217,39 @@ impl Stream {
             }
         }
         self.write_unique_object::<T>(first..=last, bytes).await
+    }
+
+    /// Whether no intact primary object spans `height`.
+    async fn is_primary_name_free<T: StreamObject>(&self, height: u64) -> Result<bool> {
+        let mut names = self.list_overlapping_names(height..=height).await?;
+        names.retain(ObjectName::is_primary);
+        Ok(self.compare_entries::<T>(&names, &[]).await?.1 <= height)
+    }
+
+    /// Rewrites each missing or damaged primary object at `heights` that has an intact unique copy.
+    /// A look-up would read only the copy. Returns their number.
+    pub async fn repair_primary_objects<T: StreamObject>(
+        &self,
+        heights: RangeInclusive<u64>,
+    ) -> Result<u64> {
+        let (first, last, mut repair_count) = (*heights.start(), *heights.end(), 0);
+        for directory in (first / DIRECTORY_HEIGHTS).saturating_sub(1)..=last / DIRECTORY_HEIGHTS {
+            for name in self.list_names(directory * DIRECTORY_HEIGHTS).await? {
+                if name.last_height >= Some(first)
+                    && name.first_height <= last
+                    && self.is_primary_name_free::<T>(name.first_height).await?
+                    && let Some(bytes) =
+                        ignore_invalid(self.archive.get_object(&self.format_name(&name)).await)?
+                    && decode_object::<T::Stored>(&bytes).is_ok()
+                {
+                    repair_count += u64::from(
+                        self.write_primary_object::<T>(name.first_height, bytes)
+                            .await?,
+                    );
+                }
+            }
+        }
+        Ok(repair_count)
     }
 
     /// The objects that may hold one of `heights`. It omits the primary objects that another one

@@ -130,7 +130,7 @@ fn add_recovery(
         previous_id: reader.verifier().latest_epoch().id,
         reason: StartReason::Recovery,
         config: Arc::new(EpochConfig {
-            epoch: 2,
+            epoch: reader.verifier().latest_epoch().number() + 1,
             ..reader.genesis().config.clone()
         }),
         parent_height: parent.block.block.height,

@@ -3,7 +3,11 @@
 //! Two scrubbers run, so that a long pass over old blocks cannot delay the check of those that the
 //! replicas still hold. They check checksums and headers; readers verify the rest.
 
-use std::{collections::BTreeMap, ops::Range, time::Duration};
+use std::{
+    collections::BTreeMap,
+    ops::{Range, RangeInclusive},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rubicon_engine::Application;
@@ -15,9 +19,10 @@ use crate::{
     error::ignore_invalid,
     history::{FAILURE_DELAY, Round},
     is_idle,
-    master_blocks::FullEntry,
+    master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
     progress::ArchiveProgress,
-    shard_blocks::describe_block,
+    shard_blocks::{ShardObject, describe_block, format_block_stream},
+    stream::Stream,
 };
 
 /// What checking one master block costs, in bytes read.
@@ -115,6 +120,8 @@ struct Pass<'a, A> {
     refill: Refill,
     /// The master heights of which a block exists nowhere.
     lost_heights: Vec<Range<u64>>,
+    /// The heights of each shard's blocks that were checked.
+    shard_heights: BTreeMap<ShardId, RangeInclusive<u64>>,
     byte_count: u64,
 }
 
@@ -127,6 +134,7 @@ impl<'a, A: Application> Pass<'a, A> {
             reader: archiver.history.reader().clone_without_cache(),
             refill: Refill::default(),
             lost_heights: Vec::new(),
+            shard_heights: BTreeMap::new(),
             byte_count: 0,
         }
     }
@@ -156,6 +164,10 @@ impl<'a, A: Application> Pass<'a, A> {
             }
         }
         self.write_refill().await?;
+        if !heights.is_empty() && self.is_current() {
+            self.repair_primary_objects(heights.start..=heights.end - 1)
+                .await?;
+        }
         status.send_modify(|status| status.set_lost_heights(&heights, &self.lost_heights));
         if self.scope == Scope::Held {
             self.reader
@@ -227,6 +239,9 @@ impl<'a, A: Application> Pass<'a, A> {
     }
 
     async fn check_shard_block(&mut self, master_height: u64, header: &Header) {
+        (self.shard_heights.entry(header.shard))
+            .and_modify(|heights| *heights = *heights.start()..=header.height)
+            .or_insert(header.height..=header.height);
         let history = &self.archiver.history;
         let read = || self.reader.read_encoded_block(header);
         if let Some(bytes) = self.retry_read(read).await {
@@ -320,6 +335,23 @@ impl<'a, A: Application> Pass<'a, A> {
                 .await?;
         }
         (self.archiver.status).send_modify(|status| drop(status.damage.remove(&self.scope)));
+        Ok(())
+    }
+
+    async fn repair_primary_objects(&self, master_heights: RangeInclusive<u64>) -> Result<()> {
+        let open_stream =
+            |name: &str| Stream::new(self.reader.archive(), self.progress.epoch, name);
+        let stream = open_stream(MASTER_STREAM);
+        let mut repair_count = stream
+            .repair_primary_objects::<MasterObject>(master_heights)
+            .await?;
+        for (&shard, heights) in &self.shard_heights {
+            let stream = open_stream(&format_block_stream(shard));
+            repair_count += stream
+                .repair_primary_objects::<ShardObject>(heights.clone())
+                .await?;
+        }
+        metrics::counter!("rubicon_archiver_repairs_total").increment(repair_count);
         Ok(())
     }
 

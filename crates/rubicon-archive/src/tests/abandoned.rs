@@ -64,11 +64,26 @@ async fn check_of_the_epochs_fails_until_an_abandoned_branch_is_hidden() {
         add_recovery(&reader, &kept[8], Vec::new());
         append_blocks(&reader, 2, &kept[kept_range]).await.unwrap();
         let error = reader.check_epochs().await.unwrap_err().to_string();
-        assert!(error.contains("run an archiver"), "{error}");
+        assert!(error.contains("restart an archiver"), "{error}");
         (reader
             .mark_abandoned_blocks(verifier.latest_epoch(), &&kept[..])
             .await)
             .unwrap();
         assert_eq!(reader.check_epochs().await, Ok(()));
     }
+}
+
+#[tokio::test]
+async fn check_of_the_epochs_skips_an_undone_recovery() {
+    let reader = create_reader();
+    let blocks = extend_chain(
+        reader.verifier(),
+        &MasterState::genesis(reader.genesis()),
+        600,
+        9,
+    );
+    append_blocks(&reader, 1, &blocks).await.unwrap();
+    add_recovery(&reader, &blocks[8], Vec::new());
+    add_recovery(&reader, &blocks[3], Vec::new());
+    assert_eq!(reader.check_epochs().await, Ok(()));
 }

@@ -248,3 +248,26 @@ async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had()
         assert_eq!(tip.summary.height, if is_accepted { 4 } else { 9 });
     }
 }
+
+#[tokio::test]
+async fn backup_of_a_recovered_chain_is_restored_after_an_older_one_with_dropped_blocks() {
+    let [newer, restored] = [(); 2].map(|()| create_reader());
+    let blocks = extend_chain(
+        newer.verifier(),
+        &MasterState::genesis(newer.genesis()),
+        600,
+        9,
+    );
+    append_blocks(&restored, 1, &blocks).await.unwrap();
+    let recovered = extend_chain(
+        newer.verifier(),
+        blocks[3].state.as_ref().unwrap(),
+        3_600,
+        2,
+    );
+    add_recovery(&newer, &blocks[3], Vec::new());
+    newer.write_epoch_starts(0).await.unwrap();
+    append_blocks(&newer, 2, &recovered).await.unwrap();
+    let report = restored.archive().restore_backup(newer.archive()).await;
+    assert_eq!(report.unwrap().added_count, 2);
+}

@@ -123,8 +123,7 @@ fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
             if *is_credit_unproved {
                 text += "  the credit's outcome is unproved: under protocol version 1, it may have bounced\n";
             } else if *status == PaymentStatus::Debited.to_name() {
-                text +=
-                    "  the credits are unproved, and may have bounced; ask for a newer receipt\n";
+                text += "  the credits are unproved, and may have bounced; check the payment's status\n";
             }
             text
         }

@@ -300,3 +300,28 @@ fn refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state() 
         assert_states_restore(&directory.create_reader(cluster)).await;
     });
 }
+
+#[test]
+fn damaged_object_is_repaired_from_its_unique_copy() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(2, create_unpruned_parameters(), async |cluster| {
+        start_traffic(cluster).await;
+        cluster.wait_for_blocks(10, 10_000).await;
+        directory.start_archiver(cluster, 0);
+        directory.wait_until_archived(cluster, 10_000).await;
+        for stream in ["master", "shard-0/blocks"] {
+            assert!(
+                !directory
+                    .list_objects(&format!("{stream}/unique"))
+                    .is_empty()
+            );
+            let path = directory.list_objects(stream).remove(0);
+            let original = fs::read(&path).unwrap();
+            ArchiveDirectory::flip_bit(&path);
+            let is_repaired = || fs::read(&path).unwrap() == original;
+            cluster
+                .wait_until("the object is repaired", 20_000, is_repaired)
+                .await;
+        }
+    });
+}
