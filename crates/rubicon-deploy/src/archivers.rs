@@ -71,19 +71,15 @@ impl Deployment {
 
     /// The host address of `node`, and the first of two ports above all of that address's ports.
     fn find_next_address(&self, node: NodeId) -> Option<(String, u16)> {
-        let (address, _) = self.topology.nodes[node.index()]
-            .peer_address
-            .rsplit_once(':')?;
+        let (address, _) = self.get_entry(node).peer_address.rsplit_once(':')?;
         let get_port = |text: &String| {
             text.strip_prefix(address)?
                 .strip_prefix(':')?
                 .parse::<u16>()
                 .ok()
         };
-        let addresses = self
-            .topology
-            .nodes
-            .iter()
+        let addresses = (self.topology.nodes.iter())
+            .chain(self.topology.iter().map(|(_, entry)| entry))
             .flat_map(|entry| [&entry.peer_address, &entry.admin_address]);
         let admin_port = addresses.filter_map(get_port).max()?.checked_add(2)?;
         Some((address.to_owned(), admin_port - 1))

@@ -184,11 +184,13 @@ impl<'a, A: Application> Branch<'a, A> {
     }
 
     async fn read_archived_block(&self, height: u64) -> Result<Option<Arc<ArchivedMasterBlock>>> {
+        let expected_hash = self.hashes.get(&height);
         if height > self.archive_height {
-            return Ok(None);
+            return Ok(
+                expected_hash.and_then(|hash| self.sources.excluded_blocks.get(hash).cloned())
+            );
         }
         let block = self.sources.read_archived_block(height).await?;
-        let expected_hash = self.hashes.get(&height);
         Ok(block.filter(|block| expected_hash.is_none_or(|hash| *hash == block.summary.hash())))
     }
 

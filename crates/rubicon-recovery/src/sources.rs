@@ -94,6 +94,8 @@ pub struct Sources<A: Application> {
     pub(crate) archive_progress: Vec<u64>,
     /// The archive's highest master block that no earlier recovery has dropped.
     pub(crate) archive_tip: Option<BlockSummary>,
+    /// The archive's master blocks that another source's epoch start excludes, which shows a fork.
+    pub(crate) excluded_blocks: BTreeMap<Hash, Arc<ArchivedMasterBlock>>,
     /// The result of [`Branch::collect_archive_hashes`].
     pub(crate) archive_hashes: BTreeMap<u64, Hash>,
     /// The local configurations, which locate the opening states.
@@ -155,18 +157,58 @@ impl<A: Application> Sources<A> {
         let tip = sources
             .read_archive(async |archive| archive.read_tip(options.skips_damaged_objects).await);
         sources.archive_tip = tip.await?.map(|block| block.summary.clone());
+        sources.add_excluded_blocks().await?;
         sources.check_archive().await?;
         sources.archive_hashes = Branch::collect_archive_hashes(&sources).await?;
         Ok(sources)
     }
 
+    /// The archive's reader hides the blocks that a known start excludes, although only a recovery may
+    /// drop one. So a reader that knows only the archive's own starts looks for them.
+    async fn add_excluded_blocks(&mut self) -> Result<()> {
+        let read_blocks = async |archive: &ArchiveReader<A>| {
+            let archive = ArchiveReader::new(
+                self.application.clone(),
+                archive.archive().clone(),
+                self.genesis.clone(),
+            )
+            .with_damage_policy(self.skips_damaged_objects);
+            let mut blocks = Vec::new();
+            if archive.read_epoch_starts().await?.len() == self.finality.list_epoch_starts().len() {
+                return Ok(blocks);
+            }
+            let mut next = archive.read_tip(self.skips_damaged_objects).await?;
+            while let Some(block) = next.filter(|block| {
+                self.finality.is_dropped(&block.summary)
+                    && (self.finality).is_final_on_any_branch(&block.summary, &block.proof)
+            }) {
+                next = archive.read_master_block(block.summary.height - 1).await?;
+                blocks.push(block);
+            }
+            Ok(blocks)
+        };
+        for block in self.read_archive(read_blocks).await? {
+            let (hash, proven) = (
+                block.summary.hash(),
+                ProvenBlock::new(block.summary.clone(), block.proof.clone()),
+            );
+            let known = (self.blocks.entry(hash)).or_insert(KnownBlock { proven, full: None });
+            known.full = known.full.take().or(block.full.clone());
+            self.excluded_blocks.insert(hash, block);
+        }
+        Ok(())
+    }
+
     /// Fails unless the archive says how far it reaches, and holds that master block.
     async fn check_archive(&self) -> Result<()> {
         let height = self.archive_progress.iter().copied().max().unwrap_or(0);
+        let is_excluded =
+            (self.excluded_blocks.values()).any(|block| block.summary.height == height);
         self.read_archive(async |archive| {
             archive.check_markers().await?;
-            if height > self.get_max_archive_height()
-                || (height > 0 && archive.read_master_block(height).await?.is_none())
+            if !is_excluded
+                && (height > self.get_max_archive_height()
+                    || (height > 0 && archive.read_master_block(height).await?.is_none()))
             {
                 return Err(ArchiveError::Invalid {
                     name: "the archive".into(),
@@ -219,6 +261,7 @@ impl<A: Application> Sources<A> {
             indexes: Vec::new(),
             archive_progress: Vec::new(),
             archive_tip: None,
+            excluded_blocks: BTreeMap::new(),
             archive_hashes: BTreeMap::new(),
             configs: Vec::new(),
             blocks: BTreeMap::new(),

@@ -218,7 +218,9 @@ async fn describe_sources<A: Application>(
         entries.push((name, tip.map(|block| block.proven.summary), false));
     }
     if sources.archive.is_some() {
-        entries.push(("archive".into(), sources.archive_tip.clone(), false));
+        let excluded = sources.excluded_blocks.values().map(|block| &block.summary);
+        let tip = (excluded.chain(&sources.archive_tip)).max_by_key(|summary| summary.height);
+        entries.push(("archive".into(), tip.cloned(), false));
     }
     let mut reports = Vec::new();
     for (name, tip, has_fork_evidence) in entries {

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anstream::println;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rubicon_deploy::Deployment;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Hash, SecretKey, StartReason};
@@ -149,7 +149,12 @@ async fn run_step(
         Step::Resume(proposal) => {
             let plan = propose_plan(application, runtime, deployment, &proposal, None).await?;
             approve_plan(application, &plan, &proposal.review, &plan.read_keys(&[])?).await?;
-            apply_plan(application, runtime, &plan).await
+            (apply_plan(application, runtime, &plan).await).with_context(|| {
+                format!(
+                    "the plan is approved; finish it with `rubicon recover apply --plan {}`, because another `resume` starts a further epoch",
+                    plan.directory.display()
+                )
+            })
         }
     }
 }

@@ -79,9 +79,23 @@ fn recovery_follows_an_applied_start_that_no_disk_or_archive_holds() {
 
 #[test]
 fn fork_beyond_the_end_of_its_epoch_is_listed() {
+    check_fork_beyond_its_epoch(false);
+}
+
+#[test]
+fn archived_fork_beyond_the_end_of_its_epoch_is_listed() {
+    check_fork_beyond_its_epoch(true);
+}
+
+fn check_fork_beyond_its_epoch(is_only_archived: bool) {
     let chain = Chain::start(ChainSpec::for_test_chain(12, 2, 5));
     let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
     let replicas = chain.list_all_replicas();
+    let archivers = chain.list_nodes(RoleKind::Archiver);
+    if is_only_archived {
+        archive_payment(&chain, 1);
+        chain.kill_nodes(&archivers);
+    }
     chain.back_up_disks(&replicas);
     let directory = chain.deployment().directory.display();
     chain.run_client(&format!(
@@ -109,8 +123,17 @@ fn fork_beyond_the_end_of_its_epoch_is_listed() {
         forked.iter().all(|&node| chain.is_ready(node))
             && get_status()["master_height"].as_u64() > end_height
     });
-    chain.settle_payment(payer, payee, 500);
+    if is_only_archived {
+        chain.start_nodes(&archivers);
+        chain.wipe_disks(&chain.list_nodes(RoleKind::Indexer));
+        archive_payment(&chain, 500);
+    } else {
+        chain.settle_payment(payer, payee, 500);
+    }
     chain.supervisor().stop_all().unwrap();
+    if is_only_archived {
+        chain.wipe_disks(&chain.list_all_replicas());
+    }
 
     let report = parse_json(&chain.run_command("recover inspect --json --disk original"));
     let branch = find_source(&report, "original")["branches"][0]

@@ -27,14 +27,18 @@ fn find_source<'a>(report: &'a Value, name: &str) -> &'a Value {
         .unwrap()
 }
 
-fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<u64> {
+fn read_dropped_lines(chain: &Chain, plan: &str) -> Vec<Value> {
     let lines = fs::read_to_string(chain.get_path(plan).join("dropped_payments.jsonl")).unwrap();
-    (lines.lines().map(parse_json))
-        .filter(|line| line.get("lost_payment_count") != Some(&Value::Null))
+    lines.lines().map(parse_json).collect()
+}
+
+/// Fails on a line that is not a payment.
+fn list_dropped_amounts(chain: &Chain, plan: &str) -> Vec<u64> {
+    (read_dropped_lines(chain, plan).iter())
         .map(|line| {
             line["transfers"][0]["amount"]
                 .as_str()
-                .unwrap()
+                .expect("a payment")
                 .parse()
                 .unwrap()
         })

@@ -12,6 +12,7 @@ use crate::{
     known_issues::start_chain,
     list_dropped_amounts,
     loss::{archive_payment, list_files},
+    read_dropped_lines,
 };
 
 fn flip_bit(path: &Path) {
@@ -37,7 +38,21 @@ fn payment_that_only_a_running_indexer_holds_needs_consent_and_is_listed() {
         "omits the dropped",
     );
     chain.run_command("recover resume --drop-final-blocks");
-    assert_eq!(list_dropped_amounts(&chain, "recovery-2"), [777]);
+    // An index holds no master block in full, so each dropped one has a line that says so.
+    let (blocks, payments): (Vec<_>, Vec<_>) =
+        (read_dropped_lines(&chain, "recovery-2").into_iter()).partition(|line| {
+            line.get("lost_payment_count")
+                .is_some_and(|count| count.is_null())
+        });
+    assert_eq!(payments.len(), 1);
+    assert_eq!(payments[0]["transfers"][0]["amount"], "777");
+    let heights = Vec::from_iter(
+        blocks
+            .iter()
+            .map(|line| line["block"]["master_height"].as_u64()),
+    );
+    assert!(heights.is_sorted_by(|left, right| left.map(|height| height + 1) == *right));
+    assert!(heights.contains(&payments[0]["block"]["master_height"].as_u64()));
 }
 
 #[test]
