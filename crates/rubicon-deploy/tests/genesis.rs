@@ -8,11 +8,11 @@ use std::{
 };
 
 use rubicon_deploy::{
-    ChainSpec, CommitteeRisk, Deployment, HostList, KeySource, NodeSetup, OutputOptions, RoleKind,
-    create_deployment, create_node_key,
+    ChainSpec, CommitteeRisk, Deployment, HostList, JoinRequest, JoinSpec, KeySource, NodeSetup,
+    OutputOptions, RoleKind, create_deployment, create_node_key, files,
 };
 use rubicon_ledger::{PaymentsState, TestAccounts};
-use rubicon_types::{NodeId, Role, ShardId, VoteScheme, derive_account_key};
+use rubicon_types::{Membership, NodeId, Role, ShardId, VoteScheme, derive_account_key};
 use tempfile::TempDir;
 
 fn create_hosts(count: usize) -> HostList {
@@ -504,4 +504,37 @@ fn documented_host_list_gives_each_host_one_validator_and_four_collators() {
             [1, 4]
         );
     }
+}
+
+#[test]
+fn archiver_is_added_to_a_host_that_joined_later() {
+    let spec = ChainSpec {
+        archiver_count: 0,
+        ..ChainSpec::for_test_chain(1, 1, 1)
+    };
+    let (directory, deployment) = generate_all(&spec, 1);
+    let request_path = deployment.add_joining_host(&JoinSpec {
+        host: toml::from_str("name = 'new'\naddress = '10.0.0.9'\nfirst_port = 7000").unwrap(),
+        verifier_count: 0,
+        collator_count: 1,
+        api_urls: Vec::new(),
+    });
+    let request: JoinRequest = files::read_json(&request_path.unwrap()).unwrap();
+    let (current, mut next) = (
+        &deployment.genesis.config,
+        deployment.genesis.config.create_successor(),
+    );
+    next.collators[0] = request.collators[0];
+    let mut membership = Membership::new(&next);
+    (membership.joined)
+        .admit_processes(&Default::default(), current, &next, &request.processes)
+        .unwrap();
+    deployment.write_membership(&membership).unwrap();
+
+    let open_deployment = || Deployment::open(directory.path()).unwrap();
+    let entry = open_deployment().add_archiver("new").unwrap();
+    assert!(entry.peer_address.starts_with("10.0.0.9:"));
+    let process = &request.processes[0];
+    assert!(entry.peer_address > *(&process.peer_address).max(&process.admin_address));
+    assert_eq!(open_deployment().list_host_nodes("new").unwrap().len(), 2);
 }

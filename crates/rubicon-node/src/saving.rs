@@ -33,24 +33,27 @@ pub async fn save_changes<T: Clone + Send + Sync + 'static>(
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU32, Ordering};
+    use tokio::sync::mpsc;
 
     use super::*;
 
     #[tokio::test]
     async fn failed_save_is_repeated() {
-        static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
-        let (sender, values) = watch::channel(());
-        sender.send_replace(());
-        drop(sender);
-        let save = |(): &()| {
-            anyhow::ensure!(
-                ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed) > 0,
-                "the disk is full"
-            );
+        let (sender, values) = watch::channel(0);
+        let (attempt_sender, mut attempts) = mpsc::unbounded_channel();
+        let save = move |value: &u32| {
+            attempt_sender.send(*value)?;
+            anyhow::ensure!(*value != 1, "the disk is full");
             Ok(())
         };
-        save_changes(Runtime::for_tokio(1), values, save).await;
-        assert_eq!(ATTEMPT_COUNT.load(Ordering::Relaxed), 2);
+        tokio::spawn(save_changes(Runtime::for_tokio(1), values, save));
+        sender.send_replace(1);
+        assert_eq!([attempts.recv().await, attempts.recv().await], [Some(1); 2]);
+        sender.send_replace(2);
+        while attempts.recv().await.unwrap() != 2 {}
+        // A saved value is not written again, while the sender lives or after it has ended.
+        assert!(tokio::time::timeout(2 * RETRY_DELAY, attempts.recv()).await.is_err());
+        drop(sender);
+        assert_eq!(attempts.recv().await, None);
     }
 }
