@@ -52,7 +52,11 @@ mod tests {
         sender.send_replace(2);
         while attempts.recv().await.unwrap() != 2 {}
         // A saved value is not written again, while the sender lives or after it has ended.
-        assert!(tokio::time::timeout(2 * RETRY_DELAY, attempts.recv()).await.is_err());
+        assert!(
+            tokio::time::timeout(2 * RETRY_DELAY, attempts.recv())
+                .await
+                .is_err()
+        );
         drop(sender);
         assert_eq!(attempts.recv().await, None);
     }
