@@ -15,6 +15,6 @@ directory. Python gives a prepared action a random reference by default, and one
 
 **Second fix.** Callers that share no state directory or client could still draw the same expiry. Protocol version 4 adds a signed `nonce`, which every
 client of the project draws at random. `check_every_signing_has_its_own_nonce` and `test_two_clients_prepare_different_payments` show it.
-A payment with a nonce has 8 more bytes, and is sent between peers without the compact encoding, which would otherwise have dropped the field.
+A payment with a nonce has 8 more bytes. The benchmark signs none, so its figures omit them.
 
 **Still open.** A chain in version 3 has no signed field with room for more randomness, until its operators raise the version.

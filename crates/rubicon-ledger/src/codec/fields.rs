@@ -3,6 +3,7 @@
 //! ```text
 //! fields = (sequence:varint | sequence:delta, if flags & 2) expires_at_ms:delta
 //!          [reference_length:u8 reference, if flags & 4] [max_fee:varint, if flags & 128]
+//!          [nonce:u64, if flags & 32]
 //! ```
 //!
 //! Bit 0 of the row's `flags` is `allow_gaps`. A sequence number is a counter or a clock value, so the
@@ -18,15 +19,17 @@ use crate::{
 
 const HAS_SEQUENCE_DELTA: u8 = 2;
 const HAS_REFERENCE: u8 = 4;
+/// The bit of a row's flags that protocol version 4 added.
+pub(super) const HAS_NONCE: u8 = 32;
 const HAS_MAX_FEE: u8 = 64;
 const IS_MAX_FEE_CHANGED: u8 = 128;
 /// The bits of a row's flags that protocol version 3 added.
 pub(super) const MAX_FEE_FLAGS: u8 = HAS_MAX_FEE | IS_MAX_FEE_CHANGED;
 
-/// Whether [`FieldCodec`] restores `payment`: it writes no other action, no signers and no nonce.
+/// Whether [`FieldCodec`] restores `payment`: it writes no other action, and no signers.
 #[inline]
 pub(super) fn has_compact_fields(payment: &SignedPayment) -> bool {
-    payment.is_transfer() && !payment.has_signer_list() && payment.nonce().is_none()
+    payment.is_transfer() && !payment.has_signer_list()
 }
 
 /// The values from which the next row's deltas are taken.
@@ -39,7 +42,7 @@ pub(super) struct FieldCodec {
 }
 
 impl FieldCodec {
-    /// Appends the fields of `payment`, and returns bits 0 to 2, 6 and 7 of its row's flags.
+    /// Appends the fields of `payment`, and returns bits 0 to 2 and 5 to 7 of its row's flags.
     #[inline]
     pub fn compress_fields(&mut self, payment: &SignedPayment, output: &mut Vec<u8>) -> u8 {
         let mut flags = u8::from(payment.allow_gaps());
@@ -66,6 +69,10 @@ impl FieldCodec {
                 varint::write(output, max_fee);
             }
         }
+        if let Some(nonce) = payment.nonce() {
+            flags |= HAS_NONCE;
+            output.extend_from_slice(&nonce.to_le_bytes());
+        }
         flags
     }
 
@@ -86,7 +93,9 @@ impl FieldCodec {
         };
         self.expires_at_ms = varint::read_delta(reader, self.expires_at_ms)?;
         let has_max_fee = flags & HAS_MAX_FEE != 0;
-        let payment_flags = (flags & ALLOW_GAPS) | (u8::from(has_max_fee) * payment::HAS_MAX_FEE);
+        let payment_flags = (flags & ALLOW_GAPS)
+            | (u8::from(has_max_fee) * payment::HAS_MAX_FEE)
+            | (u8::from(flags & HAS_NONCE != 0) * payment::HAS_NONCE);
         output.extend_from_slice(&[VERSION, payment_flags]);
         output.extend_from_slice(&sender.0);
         output.extend_from_slice(&sequence.to_le_bytes());
@@ -103,6 +112,9 @@ impl FieldCodec {
         }
         if has_max_fee {
             output.extend_from_slice(&self.max_fee.to_le_bytes());
+        }
+        if flags & HAS_NONCE != 0 {
+            output.extend_from_slice(reader.read_array::<8>()?);
         }
         output.push(TRANSFERS_TAG);
         Ok(())

@@ -4,7 +4,7 @@
 //! slice  = row*
 //! row    = flags:u8 [destination:32, if flags & 8] lt:delta amount:varint origin
 //! origin = sender:32 fields                              if flags & 16
-//!        | dictionary_index:varint                       if flags & 32
+//!        | dictionary_index:varint                       if flags & 48 == 32
 //!        | kind:u8 hops:u8 payment_id:32 sender:32       otherwise; it joins the dictionary
 //! ```
 //!

@@ -98,6 +98,24 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
 }
 
 #[test]
+fn nonce_adds_only_its_own_bytes_to_a_compact_batch() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    let directory = &create_directory(&chain);
+    let content = chain.create_content(0, create_transfers([(1, 5)]));
+    let [plain, with_nonce] = [None, Some(u64::MAX)].map(|nonce| {
+        let payment = seal(&PaymentContent {
+            nonce,
+            ..content.clone()
+        });
+        compress_batch(directory, &[payment])
+    });
+    assert_eq!(with_nonce.len(), plain.len() + 8);
+    // A process of release 0.5.0 refuses this tag, so it is invalid in a batch that it must read.
+    let retagged = Bytes::from([&with_nonce[..1], &plain[1..]].concat());
+    assert_eq!(expand_batch(directory, &retagged, MAX_BYTES), None);
+}
+
+#[test]
 fn slices_of_every_version_expand_to_the_same_bytes() {
     for epoch in [0, 1, 2, 3] {
         let mut random = StdRng::seed_from_u64(1);
