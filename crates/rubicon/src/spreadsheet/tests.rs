@@ -321,6 +321,16 @@ fn foreign_mixed_or_implied_unit_is_refused() {
             "In Minor Units\nto,amount,currency\n@,20.00,EUR",
             "row 1 names minor units",
         ),
+        ("to,amount (EUR),unit\n@,20,Cents", "row 2 names cents"),
+        ("to,amount (EUR),all in cents\n@,20,", "row 1 names cents"),
+        (
+            "Amounts in Cent\nto,amount (EUR)\n@,20",
+            "row 1 names in cent",
+        ),
+        (
+            "minor  units\nto,amount (EUR)\n@,20",
+            "row 1 names minor units",
+        ),
         ("Payroll (€)\nto,amount\n@,20", "row 1 names €"),
         ("to,amount,unit\n@,20,usd\n@,5,JPY", "row 2 names usd"),
         ("to,amount,\n@,20,Ada\n@,5,Eur", "row 3 names Eur"),

@@ -146,7 +146,7 @@ pub fn check_units(
             None => !columns.currencies.is_empty(),
         };
         if is_in_currency_units && plain.is_some() && currency.decimals > 0 {
-            check_titles(&headings[..headings.len().saturating_sub(1)], currency)?;
+            check_subunit_mentions(headings, records, columns, currency)?;
         }
     }
     let (None, Some(plain)) = (&columns.header_unit, plain) else {
@@ -183,16 +183,37 @@ pub fn check_units(
     bail!(describe_error(&cause))
 }
 
-/// Fails if one of `titles` names a subunit, in a file whose columns declare units of `currency`.
-fn check_titles(titles: &[Record], currency: &Currency) -> Result<()> {
-    for title in titles {
-        let text =
-            (title.text.to_lowercase()).replace(|character: char| !character.is_alphabetic(), " ");
-        for (name, _) in SUBUNITS {
-            ensure!(
-                !format!(" {text} ").contains(&format!(" {name} ")),
+/// Fails if a title, the header or a whole unread cell names a subunit, in a file whose columns declare
+/// units of `currency`.
+fn check_subunit_mentions(
+    headings: &[Record],
+    records: &[Record],
+    columns: &Columns,
+    currency: &Currency,
+) -> Result<()> {
+    let normalize_words = |text: &str| {
+        let words = text.split(|character: char| !character.is_alphabetic());
+        format!(
+            " {} ",
+            Vec::from_iter(words.filter(|word| !word.is_empty())).join(" ")
+        )
+        .to_lowercase()
+    };
+    for name in SUBUNITS
+        .map(|(name, _)| name)
+        .into_iter()
+        .chain(["in cent"])
+    {
+        let heading = (headings.iter())
+            .find(|record| normalize_words(record.text).contains(&format!(" {name} ")));
+        let has_cell = |record: &&Record| {
+            (record.cells.iter().enumerate())
+                .any(|(index, cell)| !columns.is_read(index) && cell.eq_ignore_ascii_case(name))
+        };
+        if let Some(record) = heading.or(records.iter().find(has_cell)) {
+            bail!(
                 "row {} names {name}, but the columns say that the amounts are in {}. Correct one of them",
-                title.number,
+                record.number,
                 currency.code
             );
         }
