@@ -6,11 +6,13 @@ use utoipa::ToSchema;
 
 use crate::{
     Client,
-    proto::{ArchiverState, IndexerStatus, MasterSummary},
+    proto::{ArchiverState, ArchiverStatus, IndexerStatus, MasterSummary},
 };
 
 /// A shard whose newest final block is older than this is stalled.
 const MAX_HEALTHY_AGE_MS: u64 = 5000;
+/// The lag at which an archiver is unready, plus a margin for its unwritten blocks and the report's age.
+const MAX_ARCHIVER_LAG_BLOCKS: u64 = 150;
 
 /// The newest final master state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -57,13 +59,20 @@ pub struct ArchiverStatusJson {
 }
 
 /// Describes each archiver once, by the report of an indexer that reached it if there is one.
-fn list_archivers(indexers: &[IndexerStatus]) -> Vec<ArchiverStatusJson> {
+fn list_archivers(indexers: &[IndexerStatus], master_height: u64) -> Vec<ArchiverStatusJson> {
     let mut statuses = Vec::from_iter(indexers.iter().flat_map(|indexer| &indexer.archivers));
     statuses.sort_by_key(|status| (&status.name, status.state() == ArchiverState::Unreachable));
     statuses.dedup_by_key(|status| &status.name);
+    // An archiver that is too old for the current epoch measures its lag against the previous one's end.
+    let get_state = |status: &ArchiverStatus| match status.state() {
+        ArchiverState::Ok if status.master_height + MAX_ARCHIVER_LAG_BLOCKS < master_height => {
+            ArchiverState::Failing
+        }
+        state => state,
+    };
     let archivers = statuses.into_iter().map(|status| ArchiverStatusJson {
         name: status.name.clone(),
-        state: (status.state().as_str_name())
+        state: (get_state(status).as_str_name())
             .trim_start_matches("ARCHIVER_STATE_")
             .to_lowercase(),
         master_height: status.master_height,
@@ -174,7 +183,28 @@ impl ChainStatusJson {
             is_healthy: shards.iter().all(|shard| shard.state != "stalled"),
             shards,
             indexers: indexers.iter().map(IndexerStatusJson::from).collect(),
-            archivers: list_archivers(indexers),
+            archivers: list_archivers(indexers, summary.master_height),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn archiver_that_cannot_follow_the_chain_is_failing_whatever_it_reports() {
+        let indexer = IndexerStatus {
+            archivers: vec![ArchiverStatus {
+                state: ArchiverState::Ok.into(),
+                master_height: 6,
+                ..ArchiverStatus::default()
+            }],
+            ..IndexerStatus::default()
+        };
+        for (master_height, expected) in [(106, "ok"), (246, "failing")] {
+            let archivers = list_archivers(std::slice::from_ref(&indexer), master_height);
+            assert_eq!(archivers[0].state, expected);
         }
     }
 }
