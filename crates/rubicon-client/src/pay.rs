@@ -9,7 +9,9 @@ use tonic::Code;
 
 use crate::{
     Client, ClientError,
-    proto::{PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel},
+    proto::{
+        PaymentLocator, PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel,
+    },
     server::Backoff,
     status::Lookup,
 };
@@ -158,6 +160,15 @@ impl Client {
             loop {
                 if let Ok(answer) = self.submit_payment(payment, WaitLevel::Debited).await {
                     result = answer;
+                }
+                // An owner does not look up a payment that its version lacks, although that one can expire too.
+                if result.reason() == Reason::UnsupportedFormat
+                    && let Ok(status) = self
+                        .get_status(&PaymentLocator::from_payment(payment))
+                        .await
+                    && status.status().is_final()
+                {
+                    result = status;
                 }
                 if wait_level == WaitLevel::Settled {
                     result = self.wait_for_settlement(payment, result.clone()).await;

@@ -338,6 +338,33 @@ fn devnet_upgrades_version_2_with_every_balance_statement_block_and_receipt() {
     fixture.check_parquet_export();
 }
 
+/// A recovery from a backup can return a chain to version 3, after a batch has signed with a nonce.
+#[test]
+fn batch_with_a_nonce_finishes_in_version_3() {
+    let fixture = Fixture::unpack("0.4.0");
+    let devnet = Devnet::start(fixture.directory(), "");
+    let payer = fixture.get_address("payer");
+    for (index, is_expired) in [(0, false), (1, true)] {
+        let (name, recipient) = (format!("rows-{index}.csv"), common::create_address(index));
+        let rows = format!("to,amount (smallest units)\n{recipient},5\n");
+        fs::write(fixture.directory().join(&name), rows).unwrap();
+        let pay = format!("pay --account {payer} --batch {name}");
+        fixture.run_client(&format!("{pay} --prepare --state-dir other"));
+        let path = fixture.directory().join(format!("{name}.journal"));
+        let mut entries = parse_json_lines(&fs::read_to_string(&path).unwrap());
+        let terms = &mut entries.last_mut().unwrap()["signing"]["terms"];
+        (terms["nonce"], terms["signers"]) = (7.into(), Value::Array(Vec::new()));
+        if is_expired {
+            terms["expires_at_ms"] = (rubicon_client::get_unix_time_ms() - 2_000).into();
+        }
+        let lines = entries.iter().map(|entry| format!("{entry}\n"));
+        fs::write(&path, String::from_iter(lines)).unwrap();
+
+        fixture.run_client(&format!("{pay} --from keys/payer.key"));
+        assert_eq!(devnet.get_balance(&recipient), "5");
+    }
+}
+
 #[test]
 fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
     let fixture = Fixture::unpack("0.4.0");

@@ -144,6 +144,7 @@ impl Payer<'_> {
                         terms
                             .max_fee
                             .is_none_or(|max_fee| max_fee >= sender.config.fee)
+                            && (terms.nonce.is_none() || sender.config.has_v4_rules())
                             && self.payments.can_sign(index, attempt.sequence, terms)
                     }
                 }
@@ -261,8 +262,11 @@ impl Payer<'_> {
     async fn prove_attempts(&mut self, attempts: &[RowAttempt]) -> Result<usize> {
         let (client, payments) = (self.client, self.payments);
         let signings = &self.journal.state().signings.clone();
+        let supports_nonce = client.get_revised_config().has_v4_rules();
         let (signed, unsigned): (Vec<_>, Vec<_>) = attempts.iter().partition(|(index, attempt)| {
-            payments.can_sign(*index, attempt.sequence, &signings[attempt.signing_index])
+            let terms = &signings[attempt.signing_index];
+            (terms.nonce.is_none() || supports_nonce)
+                && payments.can_sign(*index, attempt.sequence, terms)
         });
         let mut final_count = self.send_attempts(&signed).await?;
         let mut lookups = futures::stream::iter(unsigned)
