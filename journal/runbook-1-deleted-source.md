@@ -6,3 +6,5 @@
 - **Fix.** It writes the plan to a subdirectory first. An earlier state that is a source or has approvals is renamed, not deleted.
 - **Cost.** A repeated proposal needs space for two plans.
 - **Test.** `proposal_keeps_the_plan_that_is_its_only_source`.
+- **A later find (plans-3).** The first fix kept only the state, and overwrote the earlier plan's start and list. Now the whole plan is retired, as
+  `new_proposal_never_repeats_the_id_of_an_approved_plan` shows.

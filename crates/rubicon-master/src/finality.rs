@@ -179,10 +179,10 @@ impl FinalityVerifier {
         self.iter_restart_epochs().last().unwrap_or(&self.0.epoch)
     }
 
-    /// The time of the first known reconfiguration after `epoch`. No master block of `epoch` is later.
+    /// The time of the first known reconfiguration after `epoch` that is not undone. No master block of `epoch` is later.
     pub fn find_end_time_ms(&self, epoch: u32) -> Option<u64> {
         (self.iter_nodes().filter(|node| node.epoch.number() > epoch))
-            .find_map(|node| node.activation_time_ms)
+            .find_map(|node| (node.activation_time_ms).filter(|_| !self.is_undone(&node.epoch)))
     }
 
     /// Adds the start of the next epoch, if `block` is the last block of a known one.

@@ -23,7 +23,7 @@ use crate::{
     sources::DataDirectory,
 };
 
-const PAYMENTS_FILE: &str = "dropped_payments.jsonl";
+pub(crate) const PAYMENTS_FILE: &str = "dropped_payments.jsonl";
 
 /// The codec of each shard that has dropped payments.
 type Codecs = BTreeMap<ShardId, BatchCodec>;

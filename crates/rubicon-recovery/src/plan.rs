@@ -21,7 +21,7 @@ use crate::{
     Choice, Recoverable, Sources, Survey,
     approval::{APPROVALS_DIRECTORY, reuse_nonce},
     assembly::Assembly,
-    payment_list::hash_payments,
+    payment_list::{PAYMENTS_FILE, hash_payments},
     resend_rules::add_resend_rules,
     sources::check_stopped,
     survey::Candidate,
@@ -204,8 +204,8 @@ impl Plan {
     }
 }
 
-/// Moves the partial plan in `directory` to its final paths. An earlier state that is a source, or
-/// that has approvals, may be the chain's only one, so it is renamed and not deleted.
+/// Moves the partial plan in `directory` to its final paths. An earlier plan that is a source, or that
+/// has approvals, may hold the chain's only state or list of dropped payments, so it is retired.
 fn install_files(
     runtime: &Runtime,
     sources: &Sources<impl Recoverable>,
@@ -219,19 +219,29 @@ fn install_files(
         fs::rename(from, to)
             .with_context(|| format!("cannot rename {} to {}", from.display(), to.display()))
     };
-    if let Ok(old_path) = store_directory.canonicalize() {
-        let is_source = (sources.directories.iter()).any(|source| {
+    let is_source = store_directory.canonicalize().is_ok_and(|old_path| {
+        (sources.directories.iter()).any(|source| {
             source
                 .path
                 .canonicalize()
                 .is_ok_and(|path| path == old_path)
-        });
-        if is_source || directory.join(APPROVALS_DIRECTORY).exists() {
-            let name = format!(
-                "{RETIRED_DIRECTORY_PREFIX}{}",
-                runtime.read_wall_clock_us() / 1000
-            );
-            rename_path(&store_directory, &directory.join(name))?;
+        })
+    });
+    if is_source || directory.join(APPROVALS_DIRECTORY).exists() {
+        let time_ms = runtime.read_wall_clock_us() / 1000;
+        let retired_directory = directory.join(format!("{RETIRED_DIRECTORY_PREFIX}{time_ms}"));
+        fs::create_dir(&retired_directory)
+            .with_context(|| format!("cannot create {}", retired_directory.display()))?;
+        // Without its `plan.json`, the directory is no plan.
+        for name in [PLAN_FILE, PAYMENTS_FILE, STORE_DIRECTORY] {
+            if directory.join(name).exists() {
+                rename_path(&directory.join(name), &retired_directory.join(name))?;
+            }
+        }
+        // If `directory` is the deployment's, the approvals are also the record of what its keys signed.
+        let approvals = directory.join(APPROVALS_DIRECTORY);
+        if approvals.exists() && !Deployment::exists(directory) {
+            rename_path(&approvals, &retired_directory.join(APPROVALS_DIRECTORY))?;
         }
     }
     files::remove_directory(&store_directory)?;

@@ -8,8 +8,9 @@ use rubicon_master::{
     derive_validator_keys,
 };
 use rubicon_types::{
-    ApprovedEpochStart, ConfigChange, EpochConfig, Hash, MemberProcess, MemberSet, PublicKey,
-    SecretKey, ShardSet, SignedConfigChange, StartReason, TICK_MS, VoteScheme, decode, encode,
+    ApprovedEpochStart, ConfigChange, EpochConfig, EpochStart, Hash, MemberProcess, MemberSet,
+    PublicKey, SecretKey, ShardSet, SignedConfigChange, StartReason, TICK_MS, VoteScheme, decode,
+    encode,
 };
 
 use crate::fixture::{Chain, create_collator_key, create_genesis, create_validator_key};
@@ -435,6 +436,41 @@ fn keys_of_an_ended_epoch_finalize_nothing_after_it() {
     finality.descendants.push(child);
     let result = verifier.verify_proof(&forged, &finality.encode());
     assert!(matches!(result, Err(FinalityError::Unlinked { .. })));
+}
+
+#[test]
+fn undone_reconfiguration_does_not_end_its_epoch_by_time() {
+    let chain = start_chain();
+    let [verifier, old_verifier] = [(); 2].map(|()| FinalityVerifier::new(&chain.genesis));
+    let (last, _, start) = run_change(&chain.state, &verifier, |config| {
+        config.shards[0].collators.reverse()
+    });
+    verifier.add_epoch_starts(&[start]).unwrap();
+    assert_eq!(verifier.find_end_time_ms(1), Some(last.block.time_ms));
+
+    let (state, time_ms) = (&chain.state, last.block.time_ms + 100_000);
+    let (fork, _) = state
+        .build_block(&state.config, time_ms, vec![], vec![])
+        .unwrap();
+    let start = EpochStart {
+        previous_id: verifier.latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(verifier.latest_epoch().config.create_successor()),
+        parent_height: fork.height,
+        parent_hash: fork.hash(),
+        dropped_blocks: Vec::new(),
+    };
+    let keys = (0..).zip(list_quorum_keys(&verifier));
+    let approvals = keys
+        .map(|(index, key)| start.approve(index, &key))
+        .collect();
+    (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
+    assert_eq!(verifier.find_end_time_ms(1), None);
+    assert_eq!(
+        verifier.verify_block(&finalize_block(&old_verifier, fork)),
+        Ok(())
+    );
+    assert!(verifier.verify_block(&last).is_err());
 }
 
 #[test]

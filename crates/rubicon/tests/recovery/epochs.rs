@@ -154,6 +154,15 @@ fn new_proposal_never_repeats_the_id_of_an_approved_plan() {
     chain.run_command("recover propose --plan second");
     chain.assert_refusal("recover approve --plan second", "approved another start");
     chain.assert_refusal("recover resume", "approved another start");
+
+    // A proposal into the approved plan's directory keeps that plan whole.
+    chain.run_command("recover propose --plan first");
+    let mut entries = fs::read_dir(chain.get_path("first")).unwrap();
+    let retired = entries.find_map(|entry| {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        name.starts_with("retired-").then_some(name)
+    });
+    chain.run_command(&format!("recover apply --plan first/{}", retired.unwrap()));
 }
 
 #[test]
