@@ -27,6 +27,7 @@ use crate::{
     record::SegmentId,
     recovery::{Recovery, report_damage},
     store::StoreState,
+    synced_length::read_synced_length,
 };
 
 const INCOMPLETE_FILE: &str = "incomplete";
@@ -168,7 +169,7 @@ pub(crate) async fn poll_confirmations(shared: Weak<StoreState>, runtime: Runtim
     }
 }
 
-/// Adds the damage at the two ends of the log, which only the markers and the length file show.
+/// Adds the damage at the two ends of the log, which only the markers and the length files show.
 pub(crate) fn add_missing_ends(disk: &dyn Disk, recovery: &mut Recovery) -> Result<()> {
     let origins = (recovery.markers.iter()).filter(|marker| marker.kind == MarkerKind::Origin);
     let marked_segments = BTreeSet::from_iter(origins.map(|marker| marker.segment));
@@ -192,6 +193,7 @@ pub(crate) fn add_missing_ends(disk: &dyn Disk, recovery: &mut Recovery) -> Resu
         let recorded_bytes = list_length_files(disk)?
             .iter()
             .filter_map(parse_length)
+            .chain(read_synced_length(disk, last.id)?)
             .max();
         let offsets = last.length_bytes..recorded_bytes.unwrap_or(0);
         damage.extend((!offsets.is_empty()).then_some(Damage::InvalidBytes {
@@ -322,7 +324,7 @@ fn format_length_file(disk: &dyn Disk, id: SegmentId) -> Result<String> {
     Ok(format!("{LENGTH_FILE_PREFIX}{}.{length_bytes}", id.number))
 }
 
-fn compute_origin_marker(disk: &dyn Disk, id: SegmentId) -> Result<Marker> {
+pub(crate) fn compute_origin_marker(disk: &dyn Disk, id: SegmentId) -> Result<Marker> {
     let metadata = read_metadata(disk, FileName::Segment(id))?;
     Ok(Marker {
         kind: MarkerKind::Origin,

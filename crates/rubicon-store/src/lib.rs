@@ -23,6 +23,7 @@ mod recovery;
 mod retirement;
 mod snapshot;
 mod store;
+mod synced_length;
 mod writer;
 
 pub use completeness::{Confirmation, confirm_start, contains_log};

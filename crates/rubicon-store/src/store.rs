@@ -21,6 +21,7 @@ use crate::{
     record::{HEADER_BYTES, SegmentId},
     recovery::{Recovery, evict_last_segment, recover_store},
     retirement::complete_retirement,
+    synced_length::SyncedLength,
     writer::{SegmentWriter, run_writer},
 };
 
@@ -114,6 +115,8 @@ impl Store {
             disk.remove_file(&name).with_context("remove", &name)?;
         }
         let segment = SegmentWriter::resume(&*disk, &mut recovery, chain_id, runtime.random_u64())?;
+        let (synced_length, sync_requests) =
+            SyncedLength::open(&*disk, segment.id, segment.written_bytes)?;
         record_length(&*disk)?;
         let (store, records) = Self::new(Some(runtime.clone()), disk, chain_id, config, recovery);
         let shared = &store.shared;
@@ -121,8 +124,9 @@ impl Store {
         shared.consume_confirmation()?;
         let confirmations = poll_confirmations(Arc::downgrade(shared), runtime.clone());
         runtime.spawn("store_confirmations", confirmations);
+        synced_length.spawn_syncs(&runtime, shared, sync_requests);
         let writer_guard = shared.writer_lock.clone().try_lock_owned();
-        let writer = run_writer(shared.clone(), runtime.clone(), segment);
+        let writer = run_writer(shared.clone(), runtime.clone(), segment, synced_length);
         let writer = writer.map(|()| drop(writer_guard));
         if shared.disk.is_blocking() {
             std::thread::Builder::new()

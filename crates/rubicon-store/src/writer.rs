@@ -14,6 +14,7 @@ use crate::{
     record::{INDEX_KIND, SYNC_MARKER_KIND, SegmentId, SegmentIndex},
     recovery::{Recovery, Segment},
     store::StoreState,
+    synced_length::SyncedLength,
 };
 
 /// Data is handed to the device in aligned steps of this size between syncs, so that a sync has
@@ -27,13 +28,13 @@ const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 /// The segment that is being appended to.
 pub(crate) struct SegmentWriter {
-    id: SegmentId,
+    pub id: SegmentId,
     name: String,
     file: Arc<dyn DiskFile>,
     records: Vec<(RecordKey, Location)>,
     /// Encoded records that belong at `written_bytes`.
     buffer: Vec<u8>,
-    written_bytes: u64,
+    pub written_bytes: u64,
     writeback_bytes: u64,
     /// The monotonic time until which steps collect.
     collect_until_us: MonotonicUs,
@@ -203,6 +204,7 @@ pub(crate) async fn run_writer(
     shared: Arc<StoreState>,
     runtime: Runtime,
     mut segment: SegmentWriter,
+    mut synced_length: SyncedLength,
 ) {
     loop {
         let (batch, is_stopped) = {
@@ -211,7 +213,8 @@ pub(crate) async fn run_writer(
         };
         match batch {
             Some(batch) => {
-                if let Err(error) = write_batch(&shared, &runtime, &mut segment, batch).await {
+                let write = write_batch(&shared, &runtime, &mut segment, &mut synced_length, batch);
+                if let Err(error) = write.await {
                     shared.fail(error);
                     break;
                 }
@@ -226,6 +229,7 @@ async fn write_batch(
     shared: &StoreState,
     runtime: &Runtime,
     segment: &mut SegmentWriter,
+    synced_length: &mut SyncedLength,
     batch: Batch,
 ) -> Result<()> {
     for record in &batch.records {
@@ -247,6 +251,7 @@ async fn write_batch(
     let start_us = runtime.monotonic_us();
     shared.wait_for_simulated_sync().await;
     segment.sync()?;
+    synced_length.record_length(&*shared.disk, segment.id, segment.written_bytes)?;
     let mut queue = shared.queue.lock();
     queue.push_sync_marker(segment.id.number, segment.written_bytes);
     queue.complete_sync(&batch);

@@ -87,7 +87,13 @@ fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_mar
             let length_bytes = disk.open_file(segment).unwrap().get_length().unwrap();
             let length_file = format!("length.7.{length_bytes}");
             let version_marker = "log.v3.newer-release.required";
-            let expected = [&length_file, segment, marker, version_marker];
+            let expected = [
+                &length_file,
+                segment,
+                marker,
+                version_marker,
+                "synced_length",
+            ];
             assert_eq!(disk.list_files().unwrap(), expected);
         }
     });

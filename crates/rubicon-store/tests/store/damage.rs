@@ -134,3 +134,52 @@ fn loss_at_either_end_of_the_log_is_reported_once() {
         });
     }
 }
+
+#[test]
+fn truncation_after_a_crash_is_reported() {
+    run_simulated(1, async |runtime| {
+        let (disk, _) = create_log(&runtime, 1).await;
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        store.mark_complete().await.unwrap();
+        commit_records(&store, 1..2).await;
+        let name = list_segment_files(&disk).pop().unwrap();
+        let length_bytes = disk.open_file(&name).unwrap().get_length().unwrap();
+        commit_records(&store, 2..5).await;
+        disk.crash();
+        disk.open_file(&name)
+            .unwrap()
+            .truncate(length_bytes)
+            .unwrap();
+        let (store, records) = open_store(&runtime, &disk).unwrap();
+        assert_eq!(records.len(), 2);
+        assert!(
+            !store.list_damage().is_empty(),
+            "3 synced records were lost without a report"
+        );
+    });
+}
+
+#[test]
+fn loss_of_only_the_last_synced_record_is_reported_once() {
+    for is_power_loss in [false, true] {
+        run_simulated(1, async |runtime| {
+            let (disk, _) = create_log(&runtime, 1).await;
+            let (store, _) = open_store(&runtime, &disk).unwrap();
+            store.mark_complete().await.unwrap();
+            let (_, location) = commit_records(&store, 1..3).await[1];
+            if is_power_loss {
+                runtime.sleep(std::time::Duration::from_millis(1)).await;
+                disk.crash();
+            }
+            disk.restart();
+            let name = list_segment_files(&disk).pop().unwrap();
+            let file = disk.open_file(&name).unwrap();
+            file.truncate(location.offset.into()).unwrap();
+            let (store, records) = open_store(&runtime, &disk).unwrap();
+            assert_eq!((records.len(), store.list_damage().len()), (2, 1));
+            assert!(store.is_incomplete());
+            disk.crash();
+            assert_eq!(open_store(&runtime, &disk).unwrap().0.list_damage(), []);
+        });
+    }
+}

@@ -3,13 +3,11 @@
 use std::{process::Command, sync::Arc, time::Duration};
 
 use rubicon_runtime::Runtime;
-use rubicon_store::{Disk, FileDisk, Store, StoreConfig};
+use rubicon_store::{FileDisk, Store, StoreConfig};
 
 use crate::{
     completeness::take_file_incompleteness,
-    fixture::{
-        CHAIN_ID, commit_records, create_log, list_segment_files, open_store, run_simulated,
-    },
+    fixture::{CHAIN_ID, commit_records},
 };
 
 /// known-25: without a clean shutdown, `chown -R` has the same timestamps as a restore in place.
@@ -41,30 +39,4 @@ async fn chown_after_a_crash_keeps_the_directory_complete() {
         !is_incomplete_after("chown -R $(id -u) data").await,
         "chown -R after a crash makes the directory incomplete"
     );
-}
-
-/// storage-4: only an opening or a clean shutdown records the length of the last segment.
-#[test]
-#[should_panic(expected = "synced records were lost without a report")]
-fn truncation_after_a_crash_is_reported() {
-    run_simulated(1, async |runtime| {
-        let (disk, _) = create_log(&runtime, 1).await;
-        let (store, _) = open_store(&runtime, &disk).unwrap();
-        store.mark_complete().await.unwrap();
-        commit_records(&store, 1..2).await;
-        let name = list_segment_files(&disk).pop().unwrap();
-        let length_bytes = disk.open_file(&name).unwrap().get_length().unwrap();
-        commit_records(&store, 2..5).await;
-        disk.crash();
-        disk.open_file(&name)
-            .unwrap()
-            .truncate(length_bytes)
-            .unwrap();
-        let (store, records) = open_store(&runtime, &disk).unwrap();
-        assert_eq!(records.len(), 2);
-        assert!(
-            !store.list_damage().is_empty(),
-            "3 synced records were lost without a report"
-        );
-    });
 }

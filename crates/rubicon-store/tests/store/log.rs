@@ -47,8 +47,8 @@ fn concurrent_syncs_share_one_flush_and_an_idle_sync_needs_none() {
             .unwrap();
         runtime.sleep(Duration::from_millis(100)).await;
         store.sync().await.unwrap();
-        // One write of the records, one sync, and one write of the sync marker.
-        assert_eq!(disk.get_operation_count() - initial_count, 3);
+        // A write and a sync each of the records and of `synced_length`, and a write of the sync marker.
+        assert_eq!(disk.get_operation_count() - initial_count, 5);
     });
 }
 
