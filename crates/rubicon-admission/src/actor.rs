@@ -56,6 +56,8 @@ pub(crate) enum Command<X> {
     Submit {
         session: SessionId,
         chunk: Chunk<X>,
+        /// Whether the candidates of `chunk` are in `refused` too, and only state their bounds.
+        is_chunk_refused: bool,
         refused: Vec<(SubmissionId, Refusal)>,
     },
     LookUp {
@@ -147,13 +149,17 @@ impl<A: Application> Actor<A> {
             Command::Submit {
                 session,
                 chunk,
+                is_chunk_refused,
                 refused,
             } => {
                 if let Some(pipeline) = &mut self.pipeline
                     && let Some(connection) = self.dispatcher.sessions.get_connection(session)
                 {
                     let (mut mempool, now) = pipeline.mempool.lock();
-                    mempool.push_chunk(now, connection, chunk);
+                    match is_chunk_refused {
+                        true => mempool.record_bounds(now, &chunk),
+                        false => mempool.push_chunk(now, connection, chunk),
+                    }
                     drop(mempool);
                     refused.into_iter().for_each(|(submission, refusal)| {
                         self.dispatcher.refuse_submission(submission, refusal)

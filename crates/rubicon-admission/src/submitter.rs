@@ -70,7 +70,10 @@ impl<A: Application> SessionSender<A> {
             let refusal = refusal.or(self.is_full.load(Ordering::Relaxed).then_some(OVERLOADED));
             let (mut chunk, refused) = match refusal {
                 Some(refusal) => (
-                    Chunk::default(),
+                    match refusal == OVERLOADED && !request.min_next_sequences.is_empty() {
+                        true => self.decode_chunk(payments, submissions.clone()).0,
+                        false => Chunk::default(),
+                    },
                     submissions
                         .map(|submission| (submission, refusal))
                         .collect(),
@@ -86,6 +89,7 @@ impl<A: Application> SessionSender<A> {
             let command = Command::Submit {
                 session,
                 chunk,
+                is_chunk_refused: refusal.is_some(),
                 refused,
             };
             (self.commands.send(command).await).map_err(|_| AdmissionError::Closed)?;

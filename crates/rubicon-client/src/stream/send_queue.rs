@@ -6,7 +6,8 @@
 //!
 //! A payment is *chained* if it is retained, held, or sent behind a chained one. Each payment names
 //! the chained one before it in `min_next_sequences`, so the owner refuses the successors that are
-//! already in flight instead of letting them overtake it.
+//! already in flight instead of letting them overtake it. A copy in another queue is sent with the
+//! same bound, because the owner may not have seen the original.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 
@@ -116,6 +117,9 @@ impl SendQueue {
         if is_retained {
             self.chain_entry(&mut entry);
         }
+        if entry.submission.min_next_sequence > 0 {
+            self.share_bound(&entry);
+        }
         self.unsent.push_back(entry);
     }
 
@@ -166,7 +170,10 @@ impl SendQueue {
         while byte_count < MAX_REQUEST_PAYLOAD_BYTES
             && let Some(mut entry) = self.take_sendable()
         {
-            let predecessor = self.predecessors.find_sequence(self.get_key(&entry));
+            let index = self.predecessors.lock_index();
+            let predecessor = index.find_sequence(self.get_key(&entry));
+            let shared_bound = index.find_shared_bound(&entry.submission.payment);
+            drop(index);
             entry.predecessor = predecessor;
             if predecessor.is_some() {
                 self.chain_entry(&mut entry);
@@ -184,7 +191,8 @@ impl SendQueue {
             request.min_next_sequences.push(
                 predecessor
                     .map_or(0, |sequence| sequence + 1)
-                    .max(*min_next_sequence),
+                    .max(*min_next_sequence)
+                    .max(shared_bound),
             );
             request.clients.push(*client);
             byte_count += entry.submission.count_bytes();
@@ -214,8 +222,9 @@ impl SendQueue {
             }
             return None;
         }
-        if entry.is_chained {
-            self.predecessors.lock_keys().remove(&self.get_key(&entry));
+        if entry.is_chained || entry.submission.min_next_sequence > 0 {
+            (self.predecessors.lock_index())
+                .remove_submission(self.get_key(&entry), &entry.submission.payment);
         }
         Some(entry.submission)
     }
@@ -229,7 +238,11 @@ impl SendQueue {
             // Once its predecessors have their results, only a payment with `allow_gaps` can pass,
             // and only if the caller's own bound is lower than the one that it was sent with.
             Reason::SequenceGap => entry.predecessor.is_some_and(|sequence| {
-                (self.predecessors.find_sequence(self.get_key(entry))).is_some()
+                (self
+                    .predecessors
+                    .lock_index()
+                    .find_sequence(self.get_key(entry)))
+                .is_some()
                     || (entry.submission.min_next_sequence <= sequence
                         && decode_payment().is_ok_and(|payment| payment.allow_gaps()))
             }),
@@ -266,7 +279,24 @@ impl SendQueue {
 
     fn chain_entry(&self, entry: &mut Entry) {
         entry.is_chained = true;
-        self.predecessors.lock_keys().insert(self.get_key(entry));
+        let key = self.get_key(entry);
+        self.predecessors.lock_index().keys.insert(key);
+        if key.scope != 0 {
+            self.share_bound(entry);
+        }
+    }
+
+    fn share_bound(&self, entry: &Entry) {
+        let Submission {
+            payment,
+            min_next_sequence,
+            ..
+        } = &entry.submission;
+        (self.predecessors.lock_index()).insert_original(
+            self.get_key(entry),
+            payment,
+            *min_next_sequence,
+        );
     }
 
     fn hold_entry(&mut self, mut entry: Entry) -> &mut Sender {
@@ -293,9 +323,7 @@ impl SendQueue {
 
 impl Drop for SendQueue {
     fn drop(&mut self) {
-        self.predecessors
-            .lock_keys()
-            .retain(|key| key.queue_id != self.id);
+        self.predecessors.lock_index().remove_queue(self.id);
     }
 }
 
@@ -404,7 +432,7 @@ mod tests {
                 .tag
         });
         assert_eq!(tags.collect::<Vec<_>>(), [50, 10, 20, 30, 40]);
-        assert!(queue.is_empty() && queue.predecessors.lock_keys().is_empty());
+        assert!(queue.is_empty() && queue.predecessors.lock_index().keys.is_empty());
     }
 
     #[test]
@@ -463,6 +491,31 @@ mod tests {
     }
 
     #[test]
+    fn copy_of_another_client_of_a_gateway_gets_the_bound_of_its_original() {
+        let predecessors = Predecessors::default();
+        let [mut stream, mut copies] =
+            [(); 2].map(|()| SendQueue::new(Hash::ZERO, predecessors.clone()));
+        let create_copy = |client, sequence, min_next_sequence| Submission {
+            client,
+            min_next_sequence,
+            ..create_submission(1, sequence)
+        };
+        // The owner has seen none of these. 5 is retained, and the caller has bound 8.
+        stream.push_submission(create_copy(7, 5, 0), true);
+        stream.push_submission(create_copy(7, 6, 0), true);
+        stream.push_submission(create_copy(7, 8, 8), false);
+        let mut send_copies = || {
+            for sequence in [6, 8, 9] {
+                copies.push_submission(create_copy(8, sequence, 0), false);
+            }
+            take_sequences(&mut copies)
+        };
+        assert_eq!(send_copies(), [(6, 6), (8, 8), (9, 0)]);
+        drop(stream);
+        assert_eq!(send_copies(), [(6, 0), (8, 0), (9, 0)]);
+    }
+
+    #[test]
     fn round_resends_twice_what_the_last_one_got_admitted() {
         let mut queue = SendQueue::default();
         (0..500).for_each(|sequence| queue.push_submission(create_submission(1, sequence), true));
@@ -493,6 +546,6 @@ mod tests {
             refuse_payment(&mut queue, 0, Reason::DestinationCongested),
             Some(10)
         );
-        assert!(queue.predecessors.lock_keys().is_empty());
+        assert!(queue.predecessors.lock_index().keys.is_empty());
     }
 }

@@ -121,11 +121,6 @@ impl<X> Candidate<X> {
             is_gap_wait_over: false,
         }
     }
-
-    /// Whether it may skip the sequence numbers from `next_sequence` to its own.
-    pub(super) fn may_skip_from(&self, next_sequence: u64) -> bool {
-        self.summary.allows_gaps && next_sequence >= self.min_next_sequence
-    }
 }
 
 /// Consecutive externals of one session.

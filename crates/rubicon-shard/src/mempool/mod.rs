@@ -11,6 +11,7 @@
 //! Only queued externals wait for capacity, so overload costs no signature checks and cannot reorder
 //! what has been accepted.
 
+mod bounds;
 mod candidate;
 mod flush;
 mod funds;

@@ -189,8 +189,16 @@ impl<X> Mempool<X> {
         std::mem::take(&mut self.senders.totals.rejected)
     }
 
+    /// Makes the `min_next_sequence` of each candidate of `chunk` apply to its copies on other sessions.
+    pub fn record_bounds(&mut self, now: Now, chunk: &Chunk<X>) {
+        for candidate in &chunk.candidates {
+            (self.senders.totals.bounds).record_bound(now.monotonic_ms, candidate);
+        }
+    }
+
     /// Queues `chunk`, which arrived on `connection`.
     pub fn push_chunk(&mut self, now: Now, connection: ConnectionId, chunk: Chunk<X>) {
+        self.record_bounds(now, &chunk);
         if now.monotonic_ms < self.started_ms + REPLAY_WINDOW_MS {
             (chunk.candidates.iter())
                 .for_each(|candidate| self.senders.expect_external(&candidate.summary));

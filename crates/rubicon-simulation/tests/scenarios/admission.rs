@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_admission::{Admission, PaymentQuery, SessionSender};
-use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
+use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason, SubmitRequest};
 use rubicon_ledger::{
     AccountSigner, Action, PaymentContent, PaymentsApplication, Recipient, SignedPayment,
 };
@@ -616,5 +616,40 @@ fn payments_that_wait_for_one_flush_on_many_connections_keep_their_order() {
                 PaymentStatus::Debited
             );
         }
+    });
+}
+
+#[test]
+fn copy_on_a_second_connection_does_not_overtake_its_predecessor() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let payments = [0, 1].map(|sequence| encode_payment(cluster, 1, sequence, 1));
+        let (mut sender, mut receiver) = get_admission(cluster).open_session(100).await.unwrap();
+        let mut submit_on_stream = async |sequence: u64| {
+            let request = SubmitRequest {
+                chain_id: cluster.chain.chain_id.0.to_vec().into(),
+                payments: vec![payments[sequence as usize].clone()],
+                min_next_sequences: vec![sequence],
+                ..SubmitRequest::default()
+            };
+            sender.submit_request(request).await.unwrap();
+            receiver
+                .receive_results()
+                .await
+                .unwrap()
+                .unwrap()
+                .results
+                .remove(0)
+        };
+        // As after a refusal under load, the stream has yet to resend payment 0.
+        assert_eq!(submit_on_stream(1).await.reason(), Reason::SequenceGap);
+        let mut second_session = Session::open(cluster, 101).await;
+        second_session.submit_payments([payments[1].clone()]).await;
+        cluster.sleep_ms(3 * TICK_MS).await;
+        assert_ne!(
+            submit_on_stream(0).await.status(),
+            PaymentStatus::Superseded,
+            "a copy on a second connection superseded its predecessor"
+        );
     });
 }

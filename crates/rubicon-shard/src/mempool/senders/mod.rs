@@ -19,6 +19,7 @@ use rubicon_engine::{Debit, ExternalSummary, OutcomeClass};
 use rubicon_types::{Address, Hash, MonotonicMs};
 
 use super::{
+    bounds::SequenceBounds,
     candidate::{Candidate, Rejection, SubmissionId},
     funds::{Coverage, Funding, Funds, Reservation},
 };
@@ -75,6 +76,7 @@ struct Sender<X> {
 #[derive_where(Default)]
 pub(super) struct Totals<X> {
     pending: HashMap<Hash, Pending>,
+    pub bounds: SequenceBounds,
     copy_count: usize,
     held_bytes: u64,
     tick: u64,
@@ -114,7 +116,9 @@ impl<X> Senders<X> {
     }
 
     pub fn clear(&mut self) {
+        let bounds = std::mem::take(&mut self.totals.bounds);
         *self = Self::new(self.max_sender_work);
+        self.totals.bounds = bounds;
     }
 
     pub fn pending_count(&self) -> usize {
@@ -180,7 +184,9 @@ impl<X> Senders<X> {
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;
         let skips_gap = candidate.is_gap_wait_over
-            && candidate.may_skip_from(sender.next_sequence)
+            && totals
+                .bounds
+                .may_skip_from(&candidate, sender.next_sequence)
             && self.expected.is_empty();
         if (!has_gap || skips_gap)
             && sender.held.is_empty()
@@ -308,7 +314,7 @@ impl<X> Senders<X> {
                 if self.expected.range(gap).next().is_some() {
                     break;
                 }
-                if !candidate.may_skip_from(sender.next_sequence) {
+                if !totals.bounds.may_skip_from(candidate, sender.next_sequence) {
                     sender.reject_held(0, Rejection::SequenceGap, totals);
                     continue;
                 }
@@ -356,6 +362,9 @@ impl<X> Senders<X> {
         summary: &ExternalSummary,
         outcome: OutcomeClass,
     ) -> Option<(impl Iterator<Item = SubmissionId> + use<X>, bool)> {
+        if outcome != OutcomeClass::Skipped {
+            self.totals.bounds.remove_bound(&summary.id);
+        }
         let pending = self.totals.pending.remove(&summary.id)?;
         let Entry::Occupied(mut entry) = self.senders.entry(summary.sender) else {
             unreachable!("a pending external has a sender");

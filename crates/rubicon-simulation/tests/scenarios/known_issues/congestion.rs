@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rubicon_client::proto::{PaymentStatus, Reason, SubmitRequest};
+use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::Action;
 use rubicon_master::Congestion;
 use rubicon_network::simulated::LinkConditions;
@@ -10,11 +10,7 @@ use rubicon_simulation::{ChainParameters, Cluster, Traffic, run_scenario};
 use rubicon_types::{Address, Limits, Progress, TICK_MS};
 
 use super::poll_until;
-use crate::{
-    DESTINATION, SOURCE,
-    admission::{Session, encode_payment, get_admission},
-    get_header, wait_for_answer, warm_up,
-};
+use crate::{DESTINATION, SOURCE, get_header, wait_for_answer, warm_up};
 
 /// Each account executes one credit per block.
 fn create_slow_account_parameters() -> ChainParameters {
@@ -32,43 +28,6 @@ fn is_throttled(cluster: &Cluster, address: &Address) -> bool {
     Congestion::new(&cluster.get_master_state())
         .check_destination(address)
         .is_err()
-}
-
-/// known-2: a stream's `min_next_sequences` do not apply to a copy on another connection.
-#[test]
-#[should_panic(expected = "a copy on a second connection superseded its predecessor")]
-fn copy_on_a_second_connection_does_not_overtake_its_predecessor() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let payments = [0, 1].map(|sequence| encode_payment(cluster, 1, sequence, 1));
-        let (mut sender, mut receiver) = get_admission(cluster).open_session(100).await.unwrap();
-        let mut submit_on_stream = async |sequence: u64| {
-            let request = SubmitRequest {
-                chain_id: cluster.chain.chain_id.0.to_vec().into(),
-                payments: vec![payments[sequence as usize].clone()],
-                min_next_sequences: vec![sequence],
-                ..SubmitRequest::default()
-            };
-            sender.submit_request(request).await.unwrap();
-            receiver
-                .receive_results()
-                .await
-                .unwrap()
-                .unwrap()
-                .results
-                .remove(0)
-        };
-        // As after a refusal under load, the stream has yet to resend payment 0.
-        assert_eq!(submit_on_stream(1).await.reason(), Reason::SequenceGap);
-        let mut second_session = Session::open(cluster, 101).await;
-        second_session.submit_payments([payments[1].clone()]).await;
-        cluster.sleep_ms(3 * TICK_MS).await;
-        assert_ne!(
-            submit_on_stream(0).await.status(),
-            PaymentStatus::Superseded,
-            "a copy on a second connection superseded its predecessor"
-        );
-    });
 }
 
 /// engine-3: a range searches every slice up to its last message, and the cache has dropped them.

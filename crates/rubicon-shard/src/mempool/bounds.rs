@@ -1,0 +1,150 @@
+//! The `min_next_sequence` with which an external was submitted, for its copies on other sessions.
+//!
+//! A bound is not signed, so a copy without it would skip the predecessors that its stream still resends.
+
+use foldhash::HashMap;
+use rubicon_types::{Hash, MonotonicMs};
+
+use super::candidate::{Candidate, SessionId};
+
+/// How long a bound applies after it was last stated. It outlasts its session, because the stream may
+/// be reconnecting, and ends because its predecessor may have been given up.
+const BOUND_LIFETIME_MS: u64 = 60_000;
+/// A table of 2^18 buckets holds this many entries, in 8 MiB.
+const MAX_BOUND_COUNT: usize = 7 << 15;
+
+struct Bound {
+    session: SessionId,
+    min_next_sequence: u64,
+    expires_at_ms: MonotonicMs,
+}
+
+/// The highest bound of each external that is in no final block, by the first bytes of its id.
+#[derive(Default)]
+pub(super) struct SequenceBounds {
+    bounds: HashMap<u64, Bound>,
+    next_sweep_ms: MonotonicMs,
+}
+
+fn get_key(id: &Hash) -> u64 {
+    u64::from_le_bytes(id.0.as_chunks().0[0])
+}
+
+impl SequenceBounds {
+    /// Records the bound of `candidate`. Only the session that stated a bound can lower it.
+    #[inline]
+    pub fn record_bound<X>(&mut self, now_ms: MonotonicMs, candidate: &Candidate<X>) {
+        let (session, min_next_sequence) =
+            (candidate.submission.session, candidate.min_next_sequence);
+        if !candidate.summary.allows_gaps || (min_next_sequence == 0 && self.bounds.is_empty()) {
+            return;
+        }
+        if min_next_sequence < self.get_foreign_bound(now_ms, candidate) {
+            return;
+        }
+        if min_next_sequence == 0 {
+            return self.remove_bound(&candidate.summary.id);
+        }
+        if now_ms >= self.next_sweep_ms {
+            self.next_sweep_ms = now_ms + BOUND_LIFETIME_MS;
+            self.bounds.retain(|_, bound| now_ms < bound.expires_at_ms);
+        }
+        if self.bounds.len() >= MAX_BOUND_COUNT {
+            self.evict_largest_sessions();
+        }
+        let bound = Bound {
+            session,
+            min_next_sequence,
+            expires_at_ms: now_ms + BOUND_LIFETIME_MS,
+        };
+        self.bounds.insert(get_key(&candidate.summary.id), bound);
+    }
+
+    /// Frees at least a quarter of the table, so that a flood displaces its own bounds first.
+    fn evict_largest_sessions(&mut self) {
+        let mut counts = HashMap::<SessionId, usize>::default();
+        for bound in self.bounds.values() {
+            *counts.entry(bound.session).or_default() += 1;
+        }
+        let mut sessions = Vec::from_iter(counts.iter().map(|(&session, &count)| (count, session)));
+        sessions.sort_unstable();
+        let mut freed_count = 0;
+        while freed_count < MAX_BOUND_COUNT / 4
+            && let Some((count, session)) = sessions.pop()
+        {
+            freed_count += count;
+            counts.remove(&session);
+        }
+        (self.bounds).retain(|_, bound| counts.contains_key(&bound.session));
+    }
+
+    #[inline]
+    pub fn remove_bound(&mut self, id: &Hash) {
+        if !self.bounds.is_empty() {
+            self.bounds.remove(&get_key(id));
+        }
+    }
+
+    /// The bound that another session has stated for the external of `candidate`, or 0.
+    #[inline]
+    fn get_foreign_bound<X>(&self, now_ms: MonotonicMs, candidate: &Candidate<X>) -> u64 {
+        (self.bounds.get(&get_key(&candidate.summary.id)))
+            .filter(|bound| bound.session != candidate.submission.session)
+            .filter(|bound| now_ms < bound.expires_at_ms)
+            .map_or(0, |bound| bound.min_next_sequence)
+    }
+
+    /// Whether `candidate` may skip the sequence numbers from `next_sequence` to its own.
+    #[inline]
+    pub fn may_skip_from<X>(&self, candidate: &Candidate<X>, next_sequence: u64) -> bool {
+        candidate.summary.allows_gaps
+            && next_sequence >= candidate.min_next_sequence
+            && next_sequence >= self.get_foreign_bound(candidate.arrived_ms, candidate)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::mempool::candidate::create_candidate;
+
+    fn create_copy(sequence: u64, session: SessionId, min_next_sequence: u64) -> Candidate<u64> {
+        Candidate {
+            min_next_sequence,
+            ..create_candidate(1, sequence, session, 0)
+        }
+    }
+
+    #[test]
+    fn only_its_session_or_its_expiry_lowers_a_bound() {
+        let mut bounds = SequenceBounds::default();
+        let mut may_skip_after = |session, min_next_sequence, time_ms| {
+            let arrived_ms = MonotonicMs::from_origin(time_ms);
+            bounds.record_bound(arrived_ms, &create_copy(9, session, min_next_sequence));
+            let copy = Candidate {
+                arrived_ms,
+                ..create_copy(9, 99, 0)
+            };
+            bounds.may_skip_from(&copy, 3)
+        };
+        assert!(!may_skip_after(1, 9, 0));
+        assert!(!may_skip_after(2, 0, 0) && !may_skip_after(2, 3, 0));
+        assert!(may_skip_after(1, 0, 0));
+        // A stream that has reconnected takes over its bound.
+        assert!(!may_skip_after(1, 9, 0) && !may_skip_after(2, 9, 0));
+        assert!(may_skip_after(2, 3, 0));
+        assert!(!may_skip_after(1, 9, 0) && !may_skip_after(2, 0, BOUND_LIFETIME_MS - 1));
+        assert!(may_skip_after(2, 0, BOUND_LIFETIME_MS));
+    }
+
+    #[test]
+    fn flood_does_not_displace_the_bound_of_another_session() {
+        let mut bounds = SequenceBounds::default();
+        bounds.record_bound(MonotonicMs::ZERO, &create_copy(9, 1, 9));
+        for sequence in 10..10 + 2 * MAX_BOUND_COUNT as u64 {
+            bounds.record_bound(MonotonicMs::ZERO, &create_copy(sequence, 2, 1));
+        }
+        assert!(bounds.bounds.len() <= MAX_BOUND_COUNT);
+        assert!(!bounds.may_skip_from(&create_copy(9, 3, 0), 0));
+    }
+}
