@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_types::{QueueKey, ShardId, Slice};
+use rubicon_types::{Address, QueueKey, ShardId, Slice};
 
 use crate::MissingInput;
 
@@ -13,8 +13,19 @@ pub enum SliceContent {
     Unknown,
     /// The number of messages.
     Length(usize),
+    /// Their number, and enough of their destinations for a range to pass the slice.
+    Summary {
+        /// The number of messages.
+        length: usize,
+        /// The distinct first 8 bytes of the destinations, as big-endian integers, ascending.
+        prefixes: Arc<[u64]>,
+    },
     /// The messages.
     Messages(Slice),
+}
+
+fn get_prefix(address: &[u8; 32]) -> u64 {
+    u64::from_be_bytes(address.as_chunks().0[0])
 }
 
 /// One source block's messages to this shard.
@@ -51,16 +62,46 @@ impl InboundSlice {
     pub fn get_length(&self) -> Option<usize> {
         match &self.content {
             SliceContent::Unknown => None,
-            SliceContent::Length(length) => Some(*length),
+            SliceContent::Length(length) | SliceContent::Summary { length, .. } => Some(*length),
             SliceContent::Messages(slice) => Some(slice.len()),
         }
     }
 
-    /// Frees the messages, and keeps their number.
+    /// Frees the messages, and keeps their [summary](SliceContent::Summary).
     pub fn drop_messages(&mut self) {
-        self.content = self
-            .get_length()
-            .map_or(SliceContent::Unknown, SliceContent::Length);
+        let Some(slice) = self.get_slice() else {
+            return;
+        };
+        let mut prefixes =
+            Vec::from_iter((0..slice.len()).map(|index| get_prefix(slice.get_destination(index))));
+        prefixes.dedup();
+        self.content = SliceContent::Summary {
+            length: slice.len(),
+            prefixes: prefixes.into(),
+        };
+    }
+
+    /// False if the slice has no message for any of `accounts`, and `None` if neither
+    /// its messages nor their summary is in memory.
+    pub fn may_contain(&self, accounts: &[Address]) -> Option<bool> {
+        match &self.content {
+            SliceContent::Unknown | SliceContent::Length(_) => None,
+            SliceContent::Summary { prefixes, .. } => Some(
+                (accounts.iter())
+                    .any(|account| prefixes.binary_search(&get_prefix(&account.0)).is_ok()),
+            ),
+            SliceContent::Messages(slice) => {
+                Some((accounts.iter()).any(|account| !slice.find_run(account).is_empty()))
+            }
+        }
+    }
+
+    /// The size of the summary, if that is what is in memory.
+    pub fn count_summary_bytes(&self) -> usize {
+        match &self.content {
+            SliceContent::Summary { prefixes, .. } => size_of_val::<[u64]>(prefixes),
+            _ => 0,
+        }
     }
 
     pub(crate) fn require_slice(&self, master_height: u64) -> Result<&Slice, MissingInput> {

@@ -69,8 +69,10 @@ impl<E: Executor> Planner<'_, E> {
                 if !can_continue(self, range.pending_count) {
                     break 'segments;
                 }
-                let slice = inbound.require_slice(master_height)?;
-                let run = slice.find_run(&range.account);
+                let run = match inbound.get_slice() {
+                    None if inbound.may_contain(&[range.account]) == Some(false) => 0..0,
+                    _ => (inbound.require_slice(master_height)?).find_run(&range.account),
+                };
                 for index in run.start.max(start)..run.end {
                     if !can_continue(self, range.pending_count) {
                         range.from = inbound.get_key(master_height, index);
@@ -81,7 +83,8 @@ impl<E: Executor> Planner<'_, E> {
                         slice: slice_index as u32,
                         index: index as u32,
                     };
-                    self.take_message(buffer, source, slice.get_message(index));
+                    let message = inbound.require_slice(master_height)?.get_message(index);
+                    self.take_message(buffer, source, message);
                     range.pending_count -= 1;
                 }
                 self.charge(SEARCH_WORK);

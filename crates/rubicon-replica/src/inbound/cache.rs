@@ -4,15 +4,18 @@
 //! lists the segments just after each read point, and the others only while they fit in its size.
 //! Segments up to the final `master_ref` are a backlog: of those it loads, and when full keeps,
 //! only the slices in the *window* of messages after a read point. The rest stays on the sources' disks.
+//!
+//! A dropped slice leaves a summary of its destinations. Slices without a message of an open range
+//! are not part of a window, so a range passes any number of them without loading one.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use rubicon_engine::{InboundQueue, MissingInput, Segment};
+use rubicon_engine::{InboundQueue, InboundSlice, MissingInput, Segment};
 use rubicon_shard::InboundView;
-use rubicon_types::{Header, ProcessingPosition, QueueKey};
+use rubicon_types::{Address, Header, ProcessingPosition, QueueKey};
 
 use crate::segments::{Selection, estimate_slice_length, list_uncounted, merge_segment};
 
@@ -24,6 +27,8 @@ const WINDOW_BLOCKS: usize = 6;
 /// A window also holds one message per this many bytes of the cache's size: about a ninth of it.
 const LIMIT_BYTES_PER_WINDOW_MESSAGE: usize = 1024;
 const MAX_CACHED_SEGMENTS: usize = 4096;
+/// The summaries of 3 million destinations: four times what one block searches by default.
+const MAX_SUMMARY_BYTES: usize = 24 << 20;
 
 /// What the last final block and the plans since then say about the next reads.
 #[derive(Default)]
@@ -36,6 +41,10 @@ pub(super) struct Demand {
     read_to: QueueKey,
     /// The read points of the last final block, and of its parent for the same reason.
     read_points: [BTreeSet<QueueKey>; 2],
+    /// The accounts with an open range after the last final block, and after its parent.
+    range_accounts: [Vec<Address>; 2],
+    /// The parent's `read_to`. Only the ranges of `range_accounts` read below it.
+    passed_to: QueueKey,
     /// The master heights of the last final block's read points, and of `missing_inputs`.
     read_heights: BTreeSet<u64>,
     missing_inputs: BTreeSet<MissingInput>,
@@ -45,7 +54,10 @@ impl Demand {
     pub fn set_position(&mut self, header: &Header, position: &ProcessingPosition) {
         let range_starts = position.open_ranges.iter().map(|range| range.from);
         let points: BTreeSet<_> = range_starts.chain([position.read_to]).collect();
+        let accounts = Vec::from_iter(position.open_ranges.iter().map(|range| range.account));
         *self = Self {
+            range_accounts: [accounts, std::mem::take(&mut self.range_accounts[0])],
+            passed_to: self.read_to,
             keep_from: self.retain_from,
             retain_from: header.retain_from_master_height,
             master_ref: header.master_ref,
@@ -98,22 +110,37 @@ impl Demand {
     }
 }
 
+#[derive(Default)]
 struct Entry {
     segment: Arc<Segment>,
     byte_count: usize,
+    summary_bytes: usize,
     /// Whether every slice is in memory.
     is_complete: bool,
+    /// For each slice, once the reader has passed it: whether no range reads it.
+    consumed_flags: Vec<Option<bool>>,
 }
 
 impl Entry {
-    fn new(segment: Segment) -> Self {
-        Self {
-            byte_count: segment.count_bytes(),
-            is_complete: segment
-                .slices
-                .iter()
-                .all(|inbound| inbound.get_slice().is_some()),
-            segment: Arc::new(segment),
+    fn set_segment(&mut self, segment: Segment) {
+        let slices = &segment.slices;
+        self.byte_count = segment.count_bytes();
+        self.summary_bytes = slices.iter().map(InboundSlice::count_summary_bytes).sum();
+        self.is_complete = slices.iter().all(|inbound| inbound.get_slice().is_some());
+        self.consumed_flags.resize(slices.len(), None);
+        self.segment = Arc::new(segment);
+    }
+
+    /// Decides each slice once: a range that opens later starts above it.
+    fn mark_consumed(&mut self, master_height: u64, demand: &Demand) {
+        let [accounts, parent_accounts] = &demand.range_accounts;
+        for (inbound, flag) in self.segment.slices.iter().zip(&mut self.consumed_flags) {
+            if flag.is_none()
+                && inbound.get_key(master_height, u32::MAX as usize) < demand.passed_to
+            {
+                *flag = (inbound.may_contain(accounts))
+                    .map(|is_read| !is_read && inbound.may_contain(parent_accounts) == Some(false));
+            }
         }
     }
 }
@@ -135,10 +162,9 @@ impl Cache {
     }
 
     pub fn insert(&mut self, master_height: u64, mut segment: Segment) {
-        if let Some(known) = self.entries.get(&master_height) {
-            merge_segment(&mut segment, &known.segment);
-        }
-        self.entries.insert(master_height, Entry::new(segment));
+        let entry = self.entries.entry(master_height).or_default();
+        merge_segment(&mut segment, &entry.segment);
+        entry.set_segment(segment);
     }
 
     fn count_bytes(&self) -> usize {
@@ -153,7 +179,8 @@ impl Cache {
             .union(&demand.read_points[1])
             .peekable();
         let (mut remaining_count, mut next_height) = (0, 0);
-        let mark_slices = |(&height, Entry { segment, .. }): (&u64, &Entry)| {
+        let mark_slices = |(&height, entry): (&u64, &Entry)| {
+            let segment = &entry.segment;
             if std::mem::replace(&mut next_height, height + 1) != height {
                 remaining_count = 0;
                 while points
@@ -164,7 +191,7 @@ impl Cache {
             let estimated_length = estimate_slice_length(segment);
             let mut is_whole = demand.needs_whole_segment(height);
             let mut marks = Vec::new();
-            for inbound in &segment.slices {
+            for (inbound, consumed_flag) in segment.slices.iter().zip(&entry.consumed_flags) {
                 let first_key = inbound.get_key(height, 0);
                 let last_key = inbound.get_key(height, u32::MAX as usize);
                 while let Some(point) = points.next_if(|point| **point <= last_key) {
@@ -175,14 +202,17 @@ impl Cache {
                     };
                     remaining_count = window_length + passed_count as usize;
                 }
+                let is_consumed = *consumed_flag == Some(true);
                 // A plan that has left the windows is skipping or searching, and will go on doing so.
-                is_whole |= remaining_count == 0
+                is_whole |= (remaining_count == 0 || is_consumed)
                     && demand
                         .missing_inputs
                         .contains(&MissingInput::Slice(first_key));
-                marks.push(remaining_count > 0);
-                remaining_count = remaining_count
-                    .saturating_sub(inbound.get_length().unwrap_or(estimated_length));
+                marks.push(remaining_count > 0 && !is_consumed);
+                if !is_consumed {
+                    remaining_count = remaining_count
+                        .saturating_sub(inbound.get_length().unwrap_or(estimated_length));
+                }
             }
             marks.iter_mut().for_each(|mark| *mark |= is_whole);
             (height, marks)
@@ -196,23 +226,35 @@ impl Cache {
         let previous_count = self.entries.len();
         self.entries = self.entries.split_off(&demand.keep_from);
         self.has_overflowed &= self.entries.len() == previous_count;
+        for (&height, entry) in &mut self.entries {
+            entry.mark_consumed(height, demand);
+        }
         // New segments load only into a half-empty cache, so trimming starts well below that. A
         // quarter still holds an ordinary hot account's first burst.
         if self.count_bytes() >= self.limit_bytes / 4 {
             for (height, marks) in self.find_needed_slices(demand) {
-                let mut segment = Segment::clone(&self.entries[&height].segment);
-                (segment.slices.iter_mut().zip(marks))
-                    .filter(|(_, is_needed)| !is_needed)
-                    .for_each(|(inbound, _)| inbound.drop_messages());
-                self.entries.insert(height, Entry::new(segment));
+                let entry = self.entries.entry(height).or_default();
+                if entry.byte_count > 0 && marks.contains(&false) {
+                    let mut segment = Segment::clone(&entry.segment);
+                    (segment.slices.iter_mut().zip(marks))
+                        .filter(|(_, is_needed)| !is_needed)
+                        .for_each(|(inbound, _)| inbound.drop_messages());
+                    entry.set_segment(segment);
+                }
             }
         }
-        let mut total_bytes = self.count_bytes();
-        while total_bytes > self.limit_bytes || self.entries.len() > MAX_CACHED_SEGMENTS {
-            let candidates = self
-                .entries
-                .keys()
-                .map(|&height| (demand.get_distance(height), height));
+        self.evict_farthest(demand, self.limit_bytes, |entry| entry.byte_count);
+        self.evict_farthest(demand, MAX_SUMMARY_BYTES, |entry| entry.summary_bytes);
+        self.evict_farthest(demand, MAX_CACHED_SEGMENTS, |_| 1);
+    }
+
+    /// Drops the segments farthest from a read point, until the sum of `get_size` is within `limit`.
+    fn evict_farthest(&mut self, demand: &Demand, limit: usize, get_size: fn(&Entry) -> usize) {
+        let mut total: usize = self.entries.values().map(get_size).sum();
+        while total > limit {
+            let candidates = (self.entries.iter())
+                .filter(|(_, entry)| get_size(entry) > 0)
+                .map(|(&height, _)| (demand.get_distance(height), height));
             let Some((_, height)) = candidates
                 .max()
                 .filter(|(distance, _)| *distance >= LOOKAHEAD_SEGMENTS)
@@ -220,10 +262,7 @@ impl Cache {
                 return;
             };
             self.has_overflowed |= height >= demand.oldest();
-            total_bytes -= self
-                .entries
-                .remove(&height)
-                .map_or(0, |entry| entry.byte_count);
+            total -= self.entries.remove(&height).as_ref().map_or(0, get_size);
         }
     }
 

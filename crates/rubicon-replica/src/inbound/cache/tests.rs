@@ -33,7 +33,7 @@ fn create_slice(
     let mut builder = SliceBuilder::default();
     for (lt, account) in (0..).zip(accounts) {
         let mut destination = Address([0; 32]);
-        destination.0[28..].copy_from_slice(&account.to_be_bytes());
+        destination.0[4..8].copy_from_slice(&account.to_be_bytes());
         let transfer = Transfer {
             kind: TransferKind::Credit,
             hops: 0,
@@ -222,6 +222,42 @@ fn plan_that_leaves_the_window_gets_the_whole_segment() {
     replica.demand.add_input(MissingInput::Slice(key));
     replica.fill_cache();
     assert_eq!(*replica.cache.entries[&1].segment, replica.backlog);
+}
+
+#[test]
+fn range_reaches_a_late_message_without_loading_the_slices_before_it() {
+    const LATE_HEIGHT: u64 = 40;
+    for restart_height in [None, Some(LATE_HEIGHT)] {
+        let mut replica = Replica::new(6, 1);
+        replica.cache = Cache::new(8 * LIMIT_BYTES);
+        let mut segments = vec![Segment::default(), replica.backlog.clone()];
+        let mut miss_count = 0;
+        for height in 1..=50 {
+            let inputs = BlockInputs::new(height, height, Vec::new());
+            loop {
+                replica.loaded_slice_count +=
+                    fill_cache(&mut replica.cache, &replica.demand, &segments);
+                let queue = replica.cache.create_view(&replica.demand).queue;
+                match (replica.engine).build_block(&mut replica.state, &inputs, &queue, None) {
+                    Ok(_) => break,
+                    Err(error) => assert!(replica.demand.add_input(get_missing_input(&error))),
+                }
+                miss_count += 1;
+            }
+            replica.state.finalize_oldest();
+            (replica.demand)
+                .set_position(replica.state.final_header(), replica.state.final_position());
+            if restart_height == Some(height) {
+                replica.restart();
+                replica.cache = Cache::new(8 * LIMIT_BYTES);
+            }
+            let first_account = u32::from(height + 1 != LATE_HEIGHT);
+            let slices = vec![create_slice(0, height + 1, first_account..100)];
+            segments.push(Segment { slices });
+        }
+        assert_eq!(replica.state.final_position().open_ranges, []);
+        assert_eq!(miss_count, 0, "restart at {restart_height:?}");
+    }
 }
 
 /// Up to five slices that pay a few hot accounts and many others.
