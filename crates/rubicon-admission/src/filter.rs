@@ -48,7 +48,8 @@ impl<A: Application> AdmissionFilter<A> {
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
         self.expiring_runs = ExpiringRuns::default();
-        let mut congestion = Congestion::new(state);
+        let mut congestion = (self.congestion.take()).unwrap_or_else(|| Congestion::new(state));
+        congestion.apply_state(state);
         let last_block_ms = state.shards[self.context.shard.shard().index()]
             .header
             .chain_time_ms;

@@ -1,6 +1,10 @@
 //! Runs a schedule: groups in sequence, and the slots of a group in parallel.
 
-use std::{cmp::Reverse, collections::BTreeMap, mem};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    mem,
+};
 
 use rubicon_types::{Address, Charge, ForwardingEdge, Progress};
 
@@ -27,26 +31,45 @@ pub(crate) struct Effects {
     /// The indexes in [`Schedule::accounts`] of the new accounts, by the logical time of creation.
     pub created_accounts: Vec<u32>,
     pub fees: u64,
+    /// In each account's order of execution. A count of 0 marks the end of its forwarding.
     pub edge_counts: Vec<(ForwardingEdge, u64)>,
 }
 
-/// The number of messages that a block forwarded along each edge.
+/// The number of messages that a block forwarded along each edge, since its account's rule last ended.
 #[derive(Default)]
-pub(crate) struct EdgeCounts(BTreeMap<ForwardingEdge, u64>);
+pub(crate) struct EdgeCounts {
+    counts: BTreeMap<ForwardingEdge, u64>,
+    /// The accounts whose rule ended, and that have forwarded nothing since.
+    ended_accounts: BTreeSet<Address>,
+}
 
 impl EdgeCounts {
     pub fn add_counts(&mut self, counts: &[(ForwardingEdge, u64)]) {
         for &(edge, count) in counts {
-            *self.0.entry(edge).or_default() += count;
+            if count > 0 {
+                self.ended_accounts.remove(&edge.from);
+                *self.counts.entry(edge).or_default() += count;
+                continue;
+            }
+            let [first, last] = [0, u8::MAX].map(|byte| ForwardingEdge {
+                to: Address([byte; 32]),
+                ..edge
+            });
+            (self.counts.extract_if(first..=last, |_, _| true)).for_each(drop);
+            self.ended_accounts.insert(edge.from);
         }
     }
 
-    /// The edges that carried the most messages, heaviest first.
+    /// The ended rules, and then the edges that carried the most messages, heaviest first.
     pub fn list_heaviest_edges(self) -> Vec<ForwardingEdge> {
-        let mut edges = Vec::from_iter(self.0);
+        let mut edges = Vec::from_iter(self.counts);
         edges.sort_unstable_by_key(|&(edge, count)| (Reverse(count), edge));
-        edges.truncate(Progress::MAX_LISTED);
-        edges.into_iter().map(|(edge, _)| edge).collect()
+        (self.ended_accounts.into_iter())
+            .take(Progress::MAX_ENDED_RULES)
+            .map(|from| ForwardingEdge { from, to: from })
+            .chain(edges.into_iter().map(|(edge, _)| edge))
+            .take(Progress::MAX_LISTED)
+            .collect()
     }
 }
 
@@ -136,6 +159,9 @@ impl<E: Executor> Execution<'_, E> {
                 let was_missing = context.account.is_none();
                 *outcome = self.run_step(step, &mut context, &mut effects.outbox);
                 effects.add_charge(step, mem::take(&mut context.charge));
+                if mem::take(&mut context.has_ended_forwarding) {
+                    effects.end_forwarding(*address);
+                }
                 if was_missing && context.account.is_some() {
                     effects.creations.push((step.lt, slot.account));
                 }
@@ -236,6 +262,12 @@ impl TaskEffects {
         }
     }
 
+    #[cold]
+    fn end_forwarding(&mut self, from: Address) {
+        self.count_edges(from);
+        (self.edge_counts).push((ForwardingEdge { from, to: from }, 0));
+    }
+
     /// Counts the messages that the slot of `from` forwarded.
     fn count_edges(&mut self, from: Address) {
         for offset in self.outbox.forwarded_offsets.drain(..) {
@@ -244,7 +276,7 @@ impl TaskEffects {
                 to: get_message(&self.outbox.bytes, offset).destination,
             };
             match self.edge_counts.last_mut() {
-                Some((last, count)) if *last == edge => *count += 1,
+                Some((last, count)) if *last == edge && *count > 0 => *count += 1,
                 _ => self.edge_counts.push((edge, 1)),
             }
         }

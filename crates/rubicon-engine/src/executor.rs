@@ -145,6 +145,8 @@ pub struct SlotContext<'a, A> {
     pub(crate) remaining_work: Option<u64>,
     /// What the running message has been charged.
     pub(crate) charge: Charge,
+    /// Whether the running message has called [`Self::end_forwarding`].
+    pub(crate) has_ended_forwarding: bool,
 }
 
 impl<'a, A: AccountState> SlotContext<'a, A> {
@@ -160,6 +162,7 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
             block,
             remaining_work: Some(0),
             charge: Charge::default(),
+            has_ended_forwarding: false,
         }
     }
 
@@ -226,6 +229,12 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     #[inline]
     pub fn collect_fee(&mut self, amount: u64) {
         self.charge.fee = self.charge.fee.saturating_add(amount);
+    }
+
+    /// Reports that the account no longer [forwards](Outbox::forward) to its previous target, so that
+    /// the back-pressure on that stops applying to it. It changes the header.
+    pub fn end_forwarding(&mut self) {
+        self.has_ended_forwarding = true;
     }
 
     /// Records in the running external's leaf that it used the `count` sequence numbers that end

@@ -180,9 +180,13 @@ impl Payments {
 
         let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
         let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
+        let is_transfer = payment.is_transfer();
+        let previous_target = (!is_transfer)
+            .then(|| get_forwarding_target(account))
+            .flatten();
         let outcome = if let Some(balance) =
             total.and_then(|total| account.balance.checked_sub(total))
-            && (payment.is_transfer() || self.apply_action(account, payment))
+            && (is_transfer || self.apply_action(account, payment))
         {
             account.balance = balance;
             Outcome::Executed
@@ -193,6 +197,12 @@ impl Payments {
             account.balance -= fee;
             Outcome::InsufficientFunds
         };
+        if previous_target.is_some()
+            && previous_target != get_forwarding_target(account)
+            && self.protocol_version >= 4
+        {
+            slot.end_forwarding();
+        }
         slot.collect_fee(fee);
         slot.use_sequences(sequence_count);
         outcome
@@ -324,6 +334,12 @@ impl Payments {
             (1..self.execution_rounds).fold(first, |digest, _| blake3::hash(digest.as_bytes()));
         account.update_extension(|extension| extension.digest = Hash(last.into()));
     }
+}
+
+/// The account to which credits to `account` are forwarded.
+fn get_forwarding_target(account: &Account) -> Option<Address> {
+    let rule = account.forwarding().filter(|_| !account.is_closed());
+    rule.map(|rule| rule.target)
 }
 
 fn apply_setting(account: &mut Account, action: Action) {

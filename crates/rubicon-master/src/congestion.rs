@@ -9,13 +9,17 @@ use std::{
 };
 
 use rubicon_types::{
-    Address, CongestedAccount, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
+    Address, CongestedAccount, ForwardingEdge, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
 };
 
-use crate::{MasterState, ShardEntry, live_time::MAX_AGE_MS};
+use crate::{MasterBlock, MasterState, ShardEntry, live_time::MAX_AGE_MS};
 
 /// The limit on [`MasterState::congested_forwarders`]. Those nearest to a backlog are kept.
 const MAX_CONGESTED_FORWARDERS: usize = 2048;
+/// The limit on the further forwarders that one owner remembers, at about 100 bytes each.
+const MAX_UNLISTED_FORWARDERS: usize = 1 << 17;
+/// The number of master blocks between two searches for those whose backlog has drained.
+const SWEEP_INTERVAL_BLOCKS: u64 = 16;
 
 /// Why a destination is congested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -58,6 +62,11 @@ impl From<CongestionReason> for Congested {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Congestion {
     shards: Vec<ShardCongestion>,
+    /// The targets of the forwarders that headers have named and that the state had no room for.
+    unlisted_forwarders: BTreeMap<Address, Address>,
+    /// The forwarders of the last applied state, some of which the next one may displace.
+    listed_forwarders: BTreeMap<Address, Address>,
+    swept_height: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -108,6 +117,48 @@ impl Congestion {
         congestion
     }
 
+    /// Indexes the newer `state`, and remembers the forwarders into backlogs that do not fit in it.
+    pub fn apply_state(&mut self, state: &MasterState) {
+        self.shards = Self::new(state).shards;
+        let listed = &state.congested_forwarders;
+        let previous = std::mem::replace(&mut self.listed_forwarders, listed.clone());
+        if listed.len() == MAX_CONGESTED_FORWARDERS {
+            let displaced = previous
+                .into_iter()
+                .filter(|(account, _)| !listed.contains_key(account));
+            let capacity = MAX_UNLISTED_FORWARDERS - self.unlisted_forwarders.len();
+            self.unlisted_forwarders.extend(displaced.take(capacity));
+        }
+        for entry in &state.shards {
+            remove_ended_rules(
+                &mut self.unlisted_forwarders,
+                &entry.header,
+                state.config.shard_count(),
+            );
+        }
+        if self.is_empty() {
+            return self.unlisted_forwarders.clear();
+        }
+        if state.height.abs_diff(self.swept_height) >= SWEEP_INTERVAL_BLOCKS {
+            self.swept_height = state.height;
+            let is_drained =
+                |(_, target): &(&Address, &Address)| self.check_destination(target).is_ok();
+            let drained = self.unlisted_forwarders.iter().filter(is_drained);
+            for account in Vec::from_iter(drained.map(|(account, _)| *account)) {
+                self.unlisted_forwarders.remove(&account);
+            }
+        }
+        for &ForwardingEdge { from, to } in list_edges(state) {
+            self.unlisted_forwarders.remove(&from);
+            if !listed.contains_key(&from)
+                && self.unlisted_forwarders.len() < MAX_UNLISTED_FORWARDERS
+                && self.check_destination(&to).is_err()
+            {
+                self.unlisted_forwarders.insert(from, to);
+            }
+        }
+    }
+
     /// Fails if `destination` is congested. A [`Throttle`](crate::Throttle) decides how many
     /// payments to such a destination are still admitted.
     #[inline]
@@ -142,11 +193,14 @@ impl Congestion {
         &self,
         destination: &Address,
     ) -> impl Iterator<Item = &Restriction> + use<'_> {
-        let shard = &self.shards[destination.shard(self.shard_count()).index()];
-        shard
-            .whole_shard
-            .iter()
-            .chain(shard.accounts.get(destination).into_iter().flatten())
+        let path = iter::successors(Some(*destination), |hop| {
+            self.unlisted_forwarders.get(hop).copied()
+        });
+        path.take(1 + usize::from(MAX_FORWARD_HOPS))
+            .flat_map(|hop| {
+                let shard = &self.shards[hop.shard(self.shard_count()).index()];
+                (shard.whole_shard.iter()).chain(shard.accounts.get(&hop).into_iter().flatten())
+            })
     }
 
     /// The restriction that `backlog` itself causes, unless it has drained.
@@ -216,29 +270,52 @@ impl Congestion {
         };
         Self {
             shards: state.shards.iter().map(index_shard).collect(),
+            unlisted_forwarders: BTreeMap::new(),
+            listed_forwarders: BTreeMap::new(),
+            swept_height: 0,
         }
+    }
+}
+
+/// The edges in the shards' last headers, without their ended rules.
+fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
+    (state.shards.iter())
+        .flat_map(|entry| &entry.header.progress.forwarding_edges)
+        .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
+}
+
+/// If `header` may have omitted some ended rules, all edges from its shard must be learned again.
+fn remove_ended_rules(edges: &mut BTreeMap<Address, Address>, header: &Header, shard_count: u8) {
+    let mut ended_count = 0;
+    for edge in &header.progress.forwarding_edges {
+        if edge.from == edge.to {
+            edges.remove(&edge.from);
+            ended_count += 1;
+        }
+    }
+    if ended_count >= Progress::MAX_ENDED_RULES {
+        edges.retain(|from, _| from.shard(shard_count) != header.shard);
     }
 }
 
 /// Searches breadth-first from the backlogs, along the headers' edges and those already in `state`.
 /// The latter are needed because a throttled account stops forwarding, and so leaves the headers.
-pub(crate) fn find_congested_forwarders(state: &MasterState) -> BTreeMap<Address, Address> {
+pub(crate) fn find_congested_forwarders(
+    state: &MasterState,
+    block: &MasterBlock,
+) -> BTreeMap<Address, Address> {
     let mut forwarders = BTreeMap::new();
     let backlogs = Congestion::from_backlogs(state);
     if backlogs.is_empty() {
         return forwarders;
     }
     let mut edges = state.congested_forwarders.clone();
-    for entry in &state.shards {
-        edges.extend(
-            entry
-                .header
-                .progress
-                .forwarding_edges
-                .iter()
-                .map(|edge| (edge.from, edge.to)),
-        );
+    if state.config.has_v4_rules() {
+        for certified in &block.headers {
+            remove_ended_rules(&mut edges, &certified.header, state.config.shard_count());
+        }
     }
+    edges.extend(list_edges(state).map(|edge| (edge.from, edge.to)));
     let mut frontier = BTreeSet::new();
     for distance in 1..=MAX_FORWARD_HOPS {
         let is_reached = |_: &Address, target: &mut Address| match distance {

@@ -361,7 +361,7 @@ impl MasterState {
         if let Some(end) = &block.epoch_end {
             next.activate_epoch(end);
         }
-        next.congested_forwarders = congestion::find_congested_forwarders(&next);
+        next.congested_forwarders = congestion::find_congested_forwarders(&next, block);
         Ok(next)
     }
 

@@ -82,6 +82,11 @@ impl BaseConfig {
         self.protocol_version >= 3
     }
 
+    /// Whether the rules of protocol version 4 apply.
+    pub fn has_v4_rules(&self) -> bool {
+        self.protocol_version >= 4
+    }
+
     /// The shards of which collator `index` is the preferred owner or a standby.
     pub fn list_collator_shards(&self, index: u16) -> ShardSet {
         ShardSet::all(self.shard_count())

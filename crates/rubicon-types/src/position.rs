@@ -148,13 +148,16 @@ pub struct Progress {
     pub shard_admit_count: u32,
     /// Accounts to which new payments are limited, at most [`Self::MAX_LISTED`], ascending.
     pub congested_accounts: Vec<CongestedAccount>,
-    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`].
+    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`]. From protocol version 4,
+    /// an account whose rule has ended comes first, with an edge to itself.
     pub forwarding_edges: Vec<ForwardingEdge>,
 }
 
 impl Progress {
     /// The maximum length of each list.
     pub const MAX_LISTED: usize = 128;
+    /// The most ended rules in `forwarding_edges`. This many stand for all rules of the shard.
+    pub const MAX_ENDED_RULES: usize = 64;
 
     /// Whether the message to `account` at `key` has certainly been executed. A false answer can
     /// be late, but only while more than [`Self::MAX_LISTED`] ranges are open.

@@ -262,6 +262,35 @@ fn header_lists_forwarding_edges_heaviest_first_but_no_bounces() {
 }
 
 #[test]
+fn header_lists_ended_forwarding_rules_from_version_4() {
+    for (epoch, expected) in [(2, vec![]), (3, vec![0, 2, 4])] {
+        let mut chain = Chain::new(2, 10, EXECUTOR, &Limits::default());
+        chain.set_epoch(epoch);
+        let forward = |target, share_basis_points| Action::SetForwarding {
+            target: get_address(target),
+            share_basis_points,
+        };
+        for account in [0, 2, 4, 6] {
+            chain.submit(account, forward(3, 10_000));
+        }
+        assert_eq!(chain.run_tick()[0].header.progress.forwarding_edges, []);
+        chain.submit(0, forward(3, 0));
+        chain.submit(2, forward(5, 10_000));
+        chain.submit(4, Action::Close);
+        chain.submit(6, forward(3, 5_000));
+        let mut expected = Vec::from_iter(expected.into_iter().map(get_address));
+        expected.sort_unstable();
+        let expected = expected
+            .into_iter()
+            .map(|from| ForwardingEdge { from, to: from });
+        assert_eq!(
+            chain.run_tick()[0].header.progress.forwarding_edges,
+            Vec::from_iter(expected)
+        );
+    }
+}
+
+#[test]
 fn invalid_inputs_are_errors_and_change_nothing() {
     let mut chain = Chain::new(
         1,

@@ -1,6 +1,8 @@
 use proptest::prelude::*;
 use rubicon_master::{Congestion, CongestionReason, Throttle};
-use rubicon_types::{Address, CongestedAccount, ForwardingEdge, MAX_FORWARD_HOPS, TICK_MS};
+use rubicon_types::{
+    Address, CongestedAccount, ForwardingEdge, Hash, MAX_FORWARD_HOPS, Progress, TICK_MS,
+};
 
 use crate::fixture::Chain;
 
@@ -202,4 +204,52 @@ proptest! {
         publish_progress(&mut chain, &[], 0, &edges);
         prop_assert!(Congestion::new( &chain.state).is_empty());
     }
+}
+
+#[test]
+fn every_forwarder_into_a_backlog_is_throttled() {
+    let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
+    let target = create_address(0);
+    let forwarders = Vec::from_iter((1..=2_560).map(create_address));
+    let mut chain = Chain::start(1);
+    let mut congestion = Congestion::new(&chain.state);
+    for accounts in forwarders.chunks(Progress::MAX_LISTED) {
+        chain.run_ticks(1, |_, header| {
+            header.progress.congested_accounts.push(CongestedAccount {
+                account: target,
+                admit_count: 0,
+            });
+            let edges = accounts
+                .iter()
+                .map(|&from| ForwardingEdge { from, to: target });
+            header.progress.forwarding_edges.extend(edges);
+            true
+        });
+        congestion.apply_state(&chain.state);
+    }
+    let is_admitted = |account: &&Address| congestion.check_destination(account).is_ok();
+    let admitted_count = forwarders.iter().filter(is_admitted).count();
+    assert!(admitted_count < forwarders.len());
+    assert!(
+        admitted_count == 0,
+        "{admitted_count} forwarders into the backlog are not throttled"
+    );
+    assert_eq!(congestion.check_destination(&create_address(9_999)), Ok(()));
+    chain.run_ticks(1, |_, _| true);
+    congestion.apply_state(&chain.state);
+    assert_eq!(congestion.check_destination(&forwarders[0]), Ok(()));
+}
+
+#[test]
+fn ended_rule_lifts_the_throttle_of_its_account_or_of_its_whole_shard() {
+    let mut chain = Chain::start(2);
+    let list_throttled =
+        |chain: &Chain| [1, 2, 4].map(|account| get_reason(chain, account).is_some());
+    publish_progress(&mut chain, &[0], 0, &[(1, 0), (2, 0), (4, 0)]);
+    publish_progress(&mut chain, &[0], 0, &[(2, 2)]);
+    assert_eq!(list_throttled(&chain), [true, false, true]);
+    let accounts = (10..).step_by(2).take(Progress::MAX_ENDED_RULES);
+    let ended_rules = Vec::from_iter(accounts.map(|account| (account, account)));
+    publish_progress(&mut chain, &[0], 0, &ended_rules);
+    assert_eq!(list_throttled(&chain), [true, false, false]);
 }

@@ -1,9 +1,7 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_master::{Congestion, VoteSigner};
-use rubicon_types::{
-    Address, CongestedAccount, ForwardingEdge, Hash, Progress, ShardId, TICK_MS, VoteScheme,
-};
+use rubicon_master::VoteSigner;
+use rubicon_types::{ShardId, TICK_MS, VoteScheme};
 
 use crate::{
     fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key},
@@ -22,37 +20,6 @@ fn concurrent_fork_between_the_listed_times_fails_verification() {
     assert!(
         abandoned_result.is_err(),
         "an abandoned block verifies as final"
-    );
-}
-
-/// engine-4: the master state holds only 2,048 forwarders.
-#[test]
-#[should_panic(expected = "forwarders into the backlog are not throttled")]
-fn every_forwarder_into_a_backlog_is_throttled() {
-    let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
-    let target = create_address(0);
-    let forwarders = Vec::from_iter((1..=2_560).map(create_address));
-    let mut chain = Chain::start(1);
-    for accounts in forwarders.chunks(Progress::MAX_LISTED) {
-        chain.run_ticks(1, |_, header| {
-            header.progress.congested_accounts.push(CongestedAccount {
-                account: target,
-                admit_count: 0,
-            });
-            let edges = accounts
-                .iter()
-                .map(|&from| ForwardingEdge { from, to: target });
-            header.progress.forwarding_edges.extend(edges);
-            true
-        });
-    }
-    let congestion = Congestion::new(&chain.state);
-    let is_admitted = |account: &&Address| congestion.check_destination(account).is_ok();
-    let admitted_count = forwarders.iter().filter(is_admitted).count();
-    assert!(admitted_count < forwarders.len());
-    assert!(
-        admitted_count == 0,
-        "{admitted_count} forwarders into the backlog are not throttled"
     );
 }
 
