@@ -26,8 +26,12 @@ const STATE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a status or receipt waits for the proofs of executed credits.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 
-/// A query with the logical times that bounced, and the master height of their proof, unless that is pruned.
-type QueryAnswer = (CreditQuery, Option<(Vec<u64>, u64)>);
+enum QueryAnswer {
+    /// The logical times that bounced, and the master height of their proof, unless that is pruned.
+    Bounces(CreditQuery, Option<(Vec<u64>, u64)>),
+    /// The result of [`CreditTracker::take_probe`].
+    Probe(ShardId, Result<Box<SettlementEvidence>, ClientError>),
+}
 
 /// Waits for the credits of debited payments, each with the caller's token `T`.
 pub(crate) struct Settler<T> {
@@ -132,20 +136,32 @@ impl<T: Send + 'static> Settler<T> {
             return;
         }
         for entry in &state.shards {
-            for query in self.tracker.apply_header(&entry.header, entry.finalized_at) {
-                self.queries
-                    .push(Box::pin(answer_query(self.client.clone(), query)));
+            let queries = self.tracker.apply_header(&entry.header, entry.finalized_at);
+            self.start_queries(queries);
+            if let Some(credits) = self.tracker.take_probe(&entry.header) {
+                let probe = answer_probe(self.client.clone(), entry.header.shard, credits);
+                self.queries.push(Box::pin(probe));
             }
         }
     }
 
-    fn apply_answer(&mut self, (query, proved): QueryAnswer) {
-        match proved {
-            Some((bounced_lts, master_height)) => {
-                self.tracker
-                    .apply_bounces(query, &bounced_lts, master_height)
+    fn start_queries(&mut self, queries: Vec<CreditQuery>) {
+        for query in queries {
+            self.queries
+                .push(Box::pin(answer_query(self.client.clone(), query)));
+        }
+    }
+
+    fn apply_answer(&mut self, answer: QueryAnswer) {
+        match answer {
+            QueryAnswer::Bounces(query, Some((bounced_lts, master_height))) => self
+                .tracker
+                .apply_bounces(query, &bounced_lts, master_height),
+            QueryAnswer::Bounces(query, None) => self.tracker.mark_pruned(query),
+            QueryAnswer::Probe(shard, evidence) => {
+                let queries = self.tracker.apply_probe(shard, evidence.as_deref().ok());
+                self.start_queries(queries);
             }
-            None => self.tracker.mark_pruned(query),
         }
     }
 }
@@ -153,7 +169,13 @@ impl<T: Send + 'static> Settler<T> {
 async fn answer_query(client: Client, query: CreditQuery) -> QueryAnswer {
     let proof = client.wait_for_proof(&query).await;
     let proved = proof.map(|(evidence, bounced_lts)| (bounced_lts, evidence.block.master_height()));
-    (query, proved)
+    QueryAnswer::Bounces(query, proved)
+}
+
+async fn answer_probe(client: Client, shard: ShardId, credits: CreditSet) -> QueryAnswer {
+    let _permit = client.get_call_limits(shard).settlements.acquire().await;
+    let result = client.fetch_settlement(shard, &credits).await;
+    QueryAnswer::Probe(shard, result.map(|(evidence, _)| Box::new(evidence)))
 }
 
 impl Client {
@@ -214,6 +236,12 @@ impl Client {
         }
         let answer_queries = async {
             while let Some(answer) = settler.queries.next().await {
+                // Only `NOT_FOUND` says that a credit has yet to be executed.
+                if let QueryAnswer::Probe(_, Err(error)) = &answer
+                    && error.code != Code::NotFound
+                {
+                    decided.set_reason(Reason::Unavailable);
+                }
                 settler.apply_answer(answer);
             }
             match settler.take_results().pop() {

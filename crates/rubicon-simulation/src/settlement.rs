@@ -3,7 +3,7 @@
 use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
 use rubicon_client::evidence::CreditQuery;
 use rubicon_ledger::PaymentsApplication;
-use rubicon_types::{SearchStep, SettlementProof, SettlementSearch, TICK_MS};
+use rubicon_types::{CreditSet, SearchStep, SettlementProof, SettlementSearch, ShardId, TICK_MS};
 
 use crate::{
     Cluster,
@@ -24,6 +24,10 @@ impl Cluster {
                     self.runtime
                         .spawn("credit_query", self.clone().answer_query(query));
                 }
+                if let Some(set) = credits.take_probe(&entry.header) {
+                    let probe = self.clone().answer_probe(entry.header.shard, set);
+                    self.runtime.spawn("credit_probe", probe);
+                }
             }
             for (index, result) in credits.take_results() {
                 self.events
@@ -31,6 +35,28 @@ impl Cluster {
                 self.clients.state.lock().payments[index]
                     .record_answer(&result, self.runtime.now_ms());
             }
+        }
+    }
+
+    async fn answer_probe(self, shard: ShardId, set: CreditSet) {
+        let mut evidence = None;
+        if let Some(admission) = self.choose_admission(shard) {
+            let call = admission.prove_settlement(set.clone());
+            evidence = (self.runtime.timeout(CALL_TIMEOUT, call).await).and_then(Result::ok);
+        }
+        if let Some(evidence) = &evidence {
+            (self.clients.verifier)
+                .verify_settlement(shard, &set, evidence)
+                .expect("the server is honest");
+        }
+        let queries = self
+            .clients
+            .credits
+            .lock()
+            .apply_probe(shard, evidence.as_ref());
+        for query in queries {
+            self.runtime
+                .spawn("credit_query", self.clone().answer_query(query));
         }
     }
 

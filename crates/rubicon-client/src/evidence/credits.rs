@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, CreditSet, Header, ShardId, SourceBlock};
+use rubicon_types::{
+    Address, CreditSet, Hash, Header, ProcessingPosition, QueueKey, ShardId, SourceBlock,
+};
 use slab::Slab;
 
-use super::MAX_SETTLEMENT_RECIPIENTS;
+use super::{MAX_SETTLEMENT_RECIPIENTS, SettlementEvidence};
 use crate::proto::{PaymentResult, PaymentStatus};
 
 /// The debited payments whose credits are undecided, each with the caller's token `T`.
@@ -14,6 +16,9 @@ use crate::proto::{PaymentResult, PaymentStatus};
 /// Call [`add_debit`](Self::add_debit), then [`apply_header`](Self::apply_header) with final
 /// headers, which may skip heights. Pass the verified answer to each query that it returns to
 /// [`apply_bounces`](Self::apply_bounces). [`take_results`](Self::take_results) returns each payment once.
+///
+/// A header that does not list all open ranges hides executed credits. So also fetch the settlement
+/// proof that [`take_probe`](Self::take_probe) names, for the position in it.
 #[derive(Debug)]
 pub struct CreditTracker<T> {
     destinations: Vec<Destination>,
@@ -35,6 +40,11 @@ struct Destination {
     credits: BTreeMap<SourceBlock, Vec<Credit>>,
     /// The height of the last header that was applied to all of `credits`.
     applied_height: Option<u64>,
+    /// The height of the header that caused the last probe.
+    probed_height: u64,
+    has_pending_probe: bool,
+    /// The highest `read_to` that a probe has shown.
+    read_to: QueueKey,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -112,20 +122,37 @@ impl<T> CreditTracker<T> {
     /// Decides the credits that `header`, final at `master_height`, shows as executed.
     pub fn apply_header(&mut self, header: &Header, master_height: u64) -> Vec<CreditQuery> {
         let destination = &mut self.destinations[header.shard.index()];
-        let mut queries = Vec::new();
         if destination.applied_height.replace(header.height) == Some(header.height) {
-            return queries;
+            return Vec::new();
         }
+        self.decide_executed(header, None, master_height)
+    }
+
+    /// Decides the credits that the block with `header` and `position` shows as executed.
+    fn decide_executed(
+        &mut self,
+        header: &Header,
+        position: Option<&ProcessingPosition>,
+        master_height: u64,
+    ) -> Vec<CreditQuery> {
+        let (executed_to, ranges) = match position {
+            Some(position) => (position.read_to, &position.open_ranges),
+            None => (header.progress.executed_to, &header.progress.oldest_ranges),
+        };
+        let mut queries = Vec::new();
+        let destination = &mut self.destinations[header.shard.index()];
         destination.credits.retain(|source, credits| {
             let last_key = source.get_key(u32::MAX);
-            if last_key >= header.progress.executed_to {
+            if last_key >= executed_to {
                 return true;
             }
-            let is_executed =
-                |credit: &mut Credit| header.progress.is_executed(&credit.recipient, &last_key);
+            let is_executed = |credit: &mut Credit| {
+                let index = ranges.binary_search_by(|range| range.account.cmp(&credit.recipient));
+                index.ok().is_none_or(|index| last_key < ranges[index].from)
+            };
             let mut undecided = Vec::new();
             for credit in credits.extract_if(.., is_executed) {
-                match credit.lt.is_none() || header.has_accepted(&credit.recipient, source) {
+                match credit.lt.is_none() || header.get_bounce_bound() < source.master_height {
                     true => self.debits.decide_credit(credit, false, master_height),
                     false => undecided.push(credit),
                 }
@@ -137,6 +164,64 @@ impl<T> CreditTracker<T> {
             !credits.is_empty()
         });
         queries
+    }
+
+    /// If the applied `header` may hide executed credits, returns a set whose settlement proof ends
+    /// with a position that shows them. Try once to fetch it, and call [`Self::apply_probe`].
+    pub fn take_probe(&mut self, header: &Header) -> Option<CreditSet> {
+        let shard_count = self.destinations.len() as u8;
+        let destination = &mut self.destinations[header.shard.index()];
+        if header.progress.open_range_count as usize <= header.progress.oldest_ranges.len()
+            || destination.has_pending_probe
+            || header.height <= destination.probed_height
+        {
+            return None;
+        }
+        let sources = (destination.credits.iter())
+            .filter(|(source, _)| source.master_height <= header.master_ref);
+        let (&source, credits) = (sources.clone())
+            .find(|(source, _)| source.get_key(u32::MAX) >= destination.read_to)
+            .or_else(|| sources.clone().next_back())?;
+        // A proof exists only once all of its recipients have their credits. So that one with a
+        // backlog delays no other payment, several payments use an address that nobody has paid.
+        let recipients = match self.debits.waiting.len() {
+            1 => {
+                CreditQuery::new(header.shard, source, credits.clone())
+                    .set
+                    .recipients
+            }
+            _ => Vec::from_iter(
+                std::iter::successors(Some(header.hash()), |hash| Some(Hash::of(&hash.0)))
+                    .map(|hash| Address(hash.0))
+                    .find(|address| address.shard(shard_count) == header.shard),
+            ),
+        };
+        (destination.probed_height, destination.has_pending_probe) = (header.height, true);
+        Some(CreditSet {
+            source,
+            recipients,
+            lts: 0..1,
+        })
+    }
+
+    /// Ends the probe of `shard`, with its verified `evidence` if a server had any.
+    pub fn apply_probe(
+        &mut self,
+        shard: ShardId,
+        evidence: Option<&SettlementEvidence>,
+    ) -> Vec<CreditQuery> {
+        let destination = &mut self.destinations[shard.index()];
+        destination.has_pending_probe = false;
+        let Some(SettlementEvidence { block, proof }) = evidence else {
+            return Vec::new();
+        };
+        let position = (proof.blocks.last().and_then(|last| last.position.as_ref()))
+            .filter(|position| position.hash() == block.header.position_hash);
+        let read_to = position.map_or(block.header.progress.executed_to, |position| {
+            position.read_to
+        });
+        destination.read_to = destination.read_to.max(read_to);
+        self.decide_executed(&block.header, position, block.master_height())
     }
 
     /// Removes the undecided credits to `shard` as queries, whether or not they have been executed.
