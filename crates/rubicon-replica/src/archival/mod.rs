@@ -58,6 +58,8 @@ const REPORT_LIFETIME_US: u64 = 2_000_000;
 const MAX_LAG_BLOCKS: u64 = 8;
 /// The pause before each scrub, and before each attempt to lower the floor.
 const SCRUB_DELAY: Duration = Duration::from_secs(2);
+/// How long a copy must keep failing before the lowest reported floors count as false.
+const FALSE_FLOOR_TIMEOUT_US: u64 = 10_000_000;
 
 struct ReceivedReport {
     report: StorageReport,
@@ -113,6 +115,7 @@ pub(crate) fn start<A: Application>(
             damaged_record_count: 0,
             is_scrubbed: false,
             has_failed_scrub: false,
+            copy_failed_at_us: None,
             repair: None,
             is_floor_outdated: false,
             floor_job: None,
@@ -173,6 +176,8 @@ struct HistoryKeeper<A: Application> {
     is_scrubbed: bool,
     /// Whether a scrub that readiness or a peer waits for has failed. Its retries are paced.
     has_failed_scrub: bool,
+    /// When the copy that closes the current gap first failed.
+    copy_failed_at_us: Option<MonotonicUs>,
     repair: Option<RunningRepair>,
     /// Whether the archive needs blocks below the floor, and no attempt to lower it has ended yet.
     is_floor_outdated: bool,
@@ -409,6 +414,7 @@ impl<A: Application> HistoryKeeper<A> {
         self.is_scrubbed &= repeats_scrubs;
         let is_awaited = self.unverified_height.is_some() || (has_full_peer && !self.is_scrubbed);
         self.has_failed_scrub &= is_awaited;
+        self.copy_failed_at_us.take_if(|_| !self.has_gap);
         let scrub_kind = match is_awaited && !self.has_failed_scrub {
             true => Some(RepairKind::Scrub),
             false => (is_awaited || repeats_scrubs).then_some(RepairKind::PacedScrub),
@@ -478,6 +484,19 @@ impl<A: Application> HistoryKeeper<A> {
             .then(|| reports.filter_map(get_floor_height).collect())
     }
 
+    /// A floor of `shard` that an honest verifier has reported or undercut, whatever the faulty ones
+    /// report. More verifiers than may be faulty have each block, and any silent one may be among them.
+    fn find_confirmed_floor(&self, shard: ShardId) -> Option<u64> {
+        let shard = self.shards.get(&shard)?;
+        let verifiers = &shard.get_holders().verifiers;
+        let mut floor_heights = self.list_reported_floors(shard)?;
+        floor_heights.sort_unstable();
+        let local_count = usize::from(verifiers.contains_key(&self.process.network.local_id()));
+        let silent_count = verifiers.len() - local_count - floor_heights.len();
+        let max_faulty_count = verifiers.len() - compute_quorum(verifiers.len());
+        (floor_heights.get(max_faulty_count.checked_sub(silent_count)?)).copied()
+    }
+
     /// Returns whether the repair has changed what this process reports.
     fn finish_repair(&mut self, floor_heights: Option<FloorHeights>) -> bool {
         let running = self.repair.take().expect("a repair was running");
@@ -485,8 +504,14 @@ impl<A: Application> HistoryKeeper<A> {
         let Some(floor_heights) = floor_heights else {
             return false;
         };
+        let now_us = self.process.runtime.monotonic_us();
+        let has_timed_out = kind == RepairKind::Copy
+            && (self.copy_failed_at_us)
+                .is_some_and(|at_us| at_us + FALSE_FLOOR_TIMEOUT_US <= now_us);
         let is_incomplete = |(shard, height): &(&ShardId, &u64)| {
+            let confirmed_height = self.find_confirmed_floor(**shard).filter(|_| has_timed_out);
             (ranges[shard].required_height)
+                .map(|required_height| required_height.max(confirmed_height.unwrap_or(0)))
                 .is_some_and(|required_height| **height > required_height)
         };
         if let Some((shard, &master_height)) =
@@ -497,7 +522,9 @@ impl<A: Application> HistoryKeeper<A> {
                 master_height,
                 "no peer has sent an unarchived block"
             );
-            if kind != RepairKind::Copy {
+            if kind == RepairKind::Copy {
+                self.copy_failed_at_us.get_or_insert(now_us);
+            } else {
                 self.has_failed_scrub = true;
                 self.unverified_height = self.unverified_height.max(Some(master_height));
             }

@@ -1,5 +1,6 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
+mod false_floor;
 mod members;
 mod needed_data;
 mod objects;

@@ -5,25 +5,22 @@ use std::{sync::Arc, time::Duration};
 use futures::future::join_all;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_network::{Channel, simulated::DeliveryKind};
-use rubicon_simulation::{
-    ArchiveDirectory, ChainParameters, Fault, MemberChange, Traffic, run_scenario,
-};
+use rubicon_simulation::{ChainParameters, Fault, MemberChange, run_scenario};
 use rubicon_types::{
-    ApprovedEpochStart, EpochStart, Hash, NodeId, Role, ShardId, StartReason, TICK_MS, decode,
-    encode,
+    ApprovedEpochStart, EpochStart, Hash, NodeId, ShardId, StartReason, TICK_MS, decode, encode,
 };
 
 use super::poll_until;
 use crate::{
     SOURCE,
     admission::get_admission,
-    create_pruning_parameters, create_tiny_parameters,
+    create_tiny_parameters,
     downloads::{Providers, pay_during_download},
     epochs::{change_epoch, isolate_collator},
     get_header,
     mock_collator::MockCollator,
-    sync::{wait_for_pruning, wait_until_ready},
-    wait_for_answer, warm_up,
+    sync::wait_until_ready,
+    wait_for_answer,
 };
 
 /// known-12: a replica with an empty log trusts the validators of the genesis. The simulation's
@@ -107,43 +104,6 @@ fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
         assert!(
             error_count == 0,
             "a flood of absence proofs denies another reader {error_count} of 10 reads"
-        );
-    });
-}
-
-/// known-22: a verifier with a new disk adopts the lowest floor that any peer reports.
-#[test]
-#[should_panic(expected = "one false floor keeps a new disk unready")]
-fn false_floor_does_not_block_the_readiness_of_a_new_disk() {
-    let directory = ArchiveDirectory::new();
-    let parameters = ChainParameters {
-        history_roles: vec![Role::Archiver { shards: None }],
-        ..create_pruning_parameters()
-    };
-    run_scenario(1, parameters, async |cluster| {
-        directory.start_archiver(cluster, 0);
-        warm_up(cluster, Traffic::default()).await;
-        wait_for_pruning(cluster).await;
-        cluster.wait_for_blocks(60, 60_000).await;
-        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
-        let validators = cluster.chain.list_verifiers(SOURCE);
-        let (wiped, faulty) = (validators[0], validators[1]);
-        cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
-        wait_until_ready(cluster, wiped, 30_000).await;
-        cluster.set_filter(move |delivery| {
-            if (delivery.origin, delivery.channel) == (faulty, Channel::Storage) {
-                // The faulty verifier withholds the message with its per-shard floors.
-                let (other_fields, _floor_height) =
-                    decode::<([u8; 11], Option<u64>)>(&delivery.payload).ok()?;
-                return Some(encode(&(other_fields, Some(0u64))).into());
-            }
-            Some(delivery.payload)
-        });
-        cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
-        let is_ready = || cluster.get_node(wiped).is_some_and(|node| node.is_ready());
-        assert!(
-            poll_until(cluster, 30_000, is_ready).await,
-            "one false floor keeps a new disk unready for 30 s"
         );
     });
 }
