@@ -1,11 +1,15 @@
-# known-4: without an indexer, a recent payment reads `pruned` (open)
+# known-4: without an indexer, a recent payment read `pruned`
 
 **Found by** an independent model that tested under network faults.
 
-**Symptom.** With `disk_budget_mib = 1` and no indexer, 53 answers were `pruned` within the window of 90 s. Such an answer decides nothing, but the manual promises the result.
+**Symptom.** With `disk_budget_mib = 1` and no indexer, 53 answers were `pruned` within the window of 90 s. The default budget of a collator has the same effect at a high rate.
 
-**Likely cause,** from the source alone. Pruning keeps blocks from the newest snapshot's parent on (`KeptHeights`), whatever their age. A collator
-that restarts fills its outcome window only from retained blocks.
+**Cause.** Pruning kept blocks from the newest snapshot's parent on, whatever their age. A result's proof needs its block and that block's master block.
 
-**Not fixed, and no fix was tried.** Replicas would have to keep each shard's last 150 blocks, and their master blocks, beyond the budget. Copying
-them forward would rewrite 90 s of traffic at every pruning. So the store should not request their segments, as for unarchived blocks, in a topology without an indexer.
+**Fix.** For each shard that no indexer covers, a collator keeps the log segments of the last 150 blocks out of pruning (`recent_blocks.rs`). Copying the blocks forward
+would have rewritten 90 s of traffic at every pruning. A stopped shard holds nothing after 600 master blocks.
+
+**Cost.** Such a collator's log holds 90 s of traffic, even beyond its budget. With less than two budgets free it prunes as before, because a full disk would stop it.
+A collator that has just installed a snapshot still lacks the blocks before it; its peers have them.
+
+**Test.** `recent_result_survives_pruning`, which now also restarts both collators. The other scenarios set `recent_block_count` to 0, which is the behaviour with an indexer.

@@ -45,7 +45,7 @@ pub use admissions::Admissions;
 pub use error::{AdmissionError, EvidenceError};
 pub use evidence_request::EvidenceRequest;
 pub use handle::{Admission, PaymentQuery};
-pub use outcome_window::OUTCOME_WINDOW_MS;
+pub use rubicon_replica::OUTCOME_WINDOW_MS;
 pub use service::{CollatorService, describe_chain};
 pub use session::{ResultBatch, SessionReceiver};
 pub use submitter::SessionSender;

@@ -7,12 +7,11 @@ use std::{
 
 use foldhash::{HashMap, HashMapExt, quality::FixedState};
 use rubicon_engine::{Application, ExternalOf, ExternalSummary, OutcomeClass};
+use rubicon_replica::OUTCOME_WINDOW_MS;
 use rubicon_types::{Address, Hash, OutcomeLeaf, TICK_MS};
 
 use crate::fifo_multimap::FifoMultimap;
 
-/// The least chain time for which a collator knows outcomes by id.
-pub const OUTCOME_WINDOW_MS: u64 = 90_000;
 /// The window is counted in blocks, so that an outage cannot age it before clients have resent.
 pub(crate) const WINDOW_BLOCKS: u64 = OUTCOME_WINDOW_MS / TICK_MS;
 /// Above this count the window is shorter than [`OUTCOME_WINDOW_MS`]. A payment takes 16 to 44 bytes,

@@ -36,6 +36,8 @@ pub struct NodeParts {
     pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
     pub inbound_cache_bytes: usize,
+    /// See [`ReplicaConfig::recent_block_count`].
+    pub recent_block_count: usize,
     /// Whether the node can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
     pub supports_test_version: bool,
 }
@@ -83,6 +85,10 @@ impl<A: Application> Node<A> {
             // Nothing may be pruned before an archiver's first acknowledgement.
             store.retain_segments(0);
         }
+        if matches!(role, Role::Collator { .. }) && parts.recent_block_count > 0 {
+            // Nor before the replicas have found their recent blocks.
+            store.retain_recent_segments(0);
+        }
         let pruner = store.register_pruner("replicas");
         let master_parts = MasterParts {
             runtime: runtime.clone(),
@@ -123,6 +129,7 @@ impl<A: Application> Node<A> {
             load_genesis_state: parts.load_genesis_state,
             slot_pool: parts.slot_pool,
             inbound_cache_bytes: parts.inbound_cache_bytes,
+            recent_block_count: parts.recent_block_count,
         };
         let replicas = Replicas::start(application, config, &records, pruner);
         let admissions = match replica_role {

@@ -73,6 +73,7 @@ impl NodeSetup {
             signing_key: self.validator_key.as_ref().unwrap_or(&self.key).clone(),
             load_genesis_state: config.create_genesis_loader(),
             inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
+            recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
             supports_test_version: config.enable_test_version,
             slot_pool: Some(Arc::new(SlotPool::new(
                 runtime.build_thread_count(),

@@ -43,6 +43,8 @@ pub struct ReplicaConfig {
     pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.
     pub inbound_cache_bytes: usize,
+    /// How many final blocks of a shard without an indexer a collator keeps, beyond the disk budget.
+    pub recent_block_count: usize,
 }
 
 impl ReplicaConfig {

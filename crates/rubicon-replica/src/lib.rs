@@ -9,7 +9,8 @@
 //! | `inbound` | Loads the slices that master blocks release to this shard |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
 //!
-//! `master_blocks` verifies and repairs the master blocks that any shard may still read.
+//! `master_blocks` verifies and repairs the master blocks that any shard may still read. `recent_blocks`
+//! keeps the blocks whose results a collator must prove.
 //! `router` feeds the drivers from the network, and `server` answers peers' requests. `archival`
 //! serves archivers and indexers, and keeps what is not archived yet. Requests for old data wait in `service`.
 //!
@@ -47,6 +48,7 @@ mod peers;
 mod prepared_block;
 mod process;
 pub mod protocol;
+mod recent_blocks;
 mod recovery;
 mod replan;
 mod replay;
@@ -74,6 +76,7 @@ pub use handle::{ShardHandle, StateGuard};
 pub use inbound::DEFAULT_INBOUND_CACHE_BYTES;
 pub use mempool::SharedMempool;
 pub use offline::ShardStore;
+pub use recent_blocks::{OUTCOME_WINDOW_MS, RECENT_BLOCK_COUNT};
 pub use replay::{ReplayError, ReplayReport, StoredChain};
 pub use replicas::Replicas;
 pub use rubicon_shard::{Finality, MissingSlice};

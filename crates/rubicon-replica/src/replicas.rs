@@ -20,6 +20,7 @@ use crate::{
     inbound::Inbound,
     master_blocks::keep_master_blocks,
     process::Process,
+    recent_blocks::keep_recent_blocks,
     retention, router, server,
     signatures::SignatureChecks,
     slices::SliceLoader,
@@ -59,6 +60,7 @@ impl<A: Application> Replicas<A> {
         records: &[(RecordKey, Location)],
         pruner: Pruner,
     ) -> Self {
+        let recent_block_count = config.recent_block_count;
         let process = Arc::new(Process::new(config));
         let (vote_path, owner_events) = match process.role {
             ReplicaRole::Verifier => {
@@ -93,6 +95,14 @@ impl<A: Application> Replicas<A> {
         router::start(&process, replicas.mailboxes.subscribe(), owner_events);
         (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
         (process.runtime).spawn("master_blocks", keep_master_blocks(process.clone()));
+        if process.role == ReplicaRole::Collator && recent_block_count > 0 {
+            let retention = keep_recent_blocks(
+                process.clone(),
+                replicas.stores.subscribe(),
+                recent_block_count,
+            );
+            process.runtime.spawn("recent_blocks", retention);
+        }
         process.runtime.spawn("placement", async move {
             while topology.changed().await.is_ok() {
                 follower.update_shards(&[]);

@@ -113,6 +113,21 @@ impl ShardLog {
             .find_map(|((height, _), first_segment)| (*first_segment < segment).then_some(*height))
     }
 
+    /// The oldest segment with a finality record of the last `block_count` final blocks. It is 0 if
+    /// the log has fewer, because earlier segments then hold parts of the first one.
+    pub fn find_recent_segment(&self, block_count: usize) -> Option<u64> {
+        let index = self.index.lock();
+        let keys = (FINALITY_KIND, 0, Hash::ZERO)..(FINALITY_KIND + 1, 0, Hash::ZERO);
+        let records = index.locations.range(keys).rev().take(block_count);
+        let segments = Vec::from_iter(records.map(|(_, location)| location.segment));
+        let first_segment = segments.iter().copied().min()?;
+        Some(if segments.len() < block_count {
+            0
+        } else {
+            first_segment
+        })
+    }
+
     /// Stores a batch of a block that is not final yet.
     pub fn store_batch(&self, hash: Hash, bytes: &Bytes) {
         self.index.lock().live_batches.insert(hash, 0);

@@ -44,6 +44,9 @@ pub struct ChainParameters {
     pub disk_budgets_bytes: Vec<u64>,
     /// The sizes of the inbound slice caches, assigned to the nodes in rotation.
     pub inbound_caches_bytes: Vec<usize>,
+    /// The blocks that collators keep beyond their budgets. With 0 they prune as if there were an
+    /// indexer, whose work the simulation does.
+    pub recent_block_count: usize,
     /// The archivers and indexers at the end of the topology. A script starts their processes.
     pub history_roles: Vec<Role>,
 }
@@ -63,6 +66,7 @@ impl Default for ChainParameters {
             cpu: SimulatedCpu::default(),
             disk_budgets_bytes: vec![1 << 30],
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
+            recent_block_count: 0,
             history_roles: Vec::new(),
         }
     }

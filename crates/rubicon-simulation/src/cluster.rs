@@ -201,6 +201,7 @@ impl Cluster {
             slot_pool: None,
             supports_test_version: self.lock_machine(id).supports_test_version,
             inbound_cache_bytes: cache_sizes[id.index() % cache_sizes.len()],
+            recent_block_count: self.chain.parameters.recent_block_count,
         };
         runtime.spawn("node", self.clone().run_node(id, parts));
     }

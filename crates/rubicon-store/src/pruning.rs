@@ -56,6 +56,12 @@ impl Pruner {
     }
 }
 
+#[derive(Clone, Copy)]
+enum Retention {
+    Needed,
+    Recent,
+}
+
 struct Holder {
     name: String,
     released_segment: u64,
@@ -74,6 +80,8 @@ struct PruningState {
     released_bytes: Option<u64>,
     /// No request is for this segment or a later one.
     retained_segment: u64,
+    /// The values of which `retained_segment` is the minimum, by [`Retention`].
+    retained_segments: [u64; 2],
     /// The size of the segments that the latest pruning left.
     kept_bytes: u64,
 }
@@ -106,8 +114,17 @@ impl Store {
     /// Keeps `first_segment` and all later segments out of new requests, beyond the budget if
     /// necessary. It replaces the previous value.
     pub fn retain_segments(&self, first_segment: u64) {
+        self.set_retention(Retention::Needed, first_segment);
+    }
+
+    /// Like [`Self::retain_segments`], for a second user. The lower of the two values applies.
+    pub fn retain_recent_segments(&self, first_segment: u64) {
+        self.set_retention(Retention::Recent, first_segment);
+    }
+
+    fn set_retention(&self, retention: Retention, first_segment: u64) {
         let pruning = &self.shared.pruning;
-        if pruning.set_retained_segment(first_segment) {
+        if pruning.set_retained_segment(retention, first_segment) {
             pruning.handle_rotation(&self.shared.queue.lock().segments, first_segment);
         }
     }
@@ -146,6 +163,7 @@ impl Pruning {
             written_segment: 0,
             released_bytes: Some(0),
             retained_segment: u64::MAX,
+            retained_segments: [u64::MAX; 2],
             kept_bytes: 0,
             trigger_percent: select_trigger_percent(random_value),
         };
@@ -179,9 +197,11 @@ impl Pruning {
         self.deleter_wakeup.notify_one();
     }
 
-    /// Returns whether `segment` is above the previous value.
-    pub fn set_retained_segment(&self, segment: u64) -> bool {
+    /// Returns whether the first retained segment has risen.
+    fn set_retained_segment(&self, retention: Retention, segment: u64) -> bool {
         let mut state = self.state.lock();
+        state.retained_segments[retention as usize] = segment;
+        let segment = state.retained_segments.into_iter().fold(u64::MAX, u64::min);
         state.target_segment = (state.target_segment.min(segment)).max(state.requested_segment);
         std::mem::replace(&mut state.retained_segment, segment) < segment
     }
