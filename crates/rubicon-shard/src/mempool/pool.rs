@@ -81,9 +81,13 @@ pub struct Mempool<X> {
 impl<X> Mempool<X> {
     /// Creates the mempool of a term that starts while `stalled_shard_count` shards have missed blocks.
     pub fn new(now: Now, limits: &Limits, shard_count: u8, stalled_shard_count: usize) -> Self {
+        let mut queue = Queue::new(shard_count);
+        if stalled_shard_count > 1 {
+            queue.expect_backlog(now.monotonic_ms);
+        }
         Self {
             window: Window::new(limits, shard_count, stalled_shard_count),
-            queue: Queue::new(shard_count),
+            queue,
             senders: Senders::new(limits.max_account_work.max(1)),
             ready: VecDeque::new(),
             schedule: FlushSchedule::new(now.chain_ms),

@@ -18,6 +18,12 @@ const RESUME_BLOCK_COUNT: u64 = 16;
 const GRANT_BOUND_MEMORY_MS: u64 = 20 * TICK_MS;
 /// A certificate this soon after the tick then shows that they have their cores again.
 const RECOVERED_LATENCY_MS: u64 = TICK_MS / 3;
+/// A block's size may add this much to the vote time that no size avoids.
+const VOTE_TIME_MARGIN_MS: u64 = TICK_MS / 2;
+/// With that margin, a block must still be certified well before its attempt times out.
+const MAX_FIXED_VOTE_TIME_MS: u64 = 2 * TICK_MS;
+/// The number of earlier blocks with whose vote times that of a smaller one is compared.
+const COMPARED_BLOCK_COUNT: usize = 6;
 
 /// What kept further externals out of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -112,6 +118,10 @@ pub struct Window {
     pending: VecDeque<PendingBlock>,
     last_certified_at_ms: u64,
     last_latency_ms: u64,
+    /// The work and the vote time of the last few certified blocks.
+    recent_votes: VecDeque<(u64, u64)>,
+    /// The vote time that blocks of any size have, as with slow disks or distant verifiers; or 0.
+    fixed_vote_time_ms: u64,
 }
 
 impl Window {
@@ -138,6 +148,8 @@ impl Window {
             pending: VecDeque::new(),
             last_certified_at_ms: 0,
             last_latency_ms: 0,
+            recent_votes: VecDeque::new(),
+            fixed_vote_time_ms: 0,
         }
     }
 
@@ -281,7 +293,14 @@ impl Window {
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
             latency_ms >= self.last_latency_ms && self.last_latency_ms > TICK_MS;
-        if latency_ms <= RECOVERED_LATENCY_MS && chain_time_ms < self.grant_bound_until_ms {
+        // A block is sealed once its parent is certified.
+        let vote_time_ms = now_ms.saturating_sub(chain_time_ms.max(self.last_certified_at_ms));
+        self.update_fixed_vote_time(block.work, vote_time_ms);
+        let is_size_harmless = self.fixed_vote_time_ms > 0
+            && vote_time_ms <= self.fixed_vote_time_ms + VOTE_TIME_MARGIN_MS;
+        if is_size_harmless
+            || (latency_ms <= RECOVERED_LATENCY_MS && chain_time_ms < self.grant_bound_until_ms)
+        {
             self.decayed_work = u64::MAX;
         } else if is_falling_behind || block.work >= self.decayed_work.max(self.min_work) {
             // The work that was certified per tick, corrected by half of the distance to a latency of one tick.
@@ -298,6 +317,27 @@ impl Window {
             self.decayed_work = u64::MAX;
         }
         (self.last_certified_at_ms, self.last_latency_ms) = (now_ms, latency_ms);
+    }
+
+    /// If a far smaller block is certified no sooner, a further decay would only refuse payments.
+    fn update_fixed_vote_time(&mut self, work: u64, vote_time_ms: u64) {
+        let is_faster = |time_ms: u64| time_ms < self.fixed_vote_time_ms / 2;
+        if vote_time_ms <= RECOVERED_LATENCY_MS
+            || (self.recent_votes.iter()).all(|(_, time_ms)| is_faster(*time_ms))
+        {
+            self.fixed_vote_time_ms = 0;
+        }
+        let is_no_faster = |&(larger_work, time_ms): &(u64, u64)| {
+            work <= (larger_work / 3).max(2 * self.min_work)
+                && vote_time_ms >= time_ms.max(TICK_MS) * 3 / 4
+                && time_ms >= TICK_MS * 3 / 4
+        };
+        if self.decayed_work < u64::MAX && self.recent_votes.iter().any(is_no_faster) {
+            self.fixed_vote_time_ms =
+                vote_time_ms.clamp(self.fixed_vote_time_ms, MAX_FIXED_VOTE_TIME_MS);
+        }
+        self.recent_votes.push_front((work, vote_time_ms));
+        self.recent_votes.truncate(COMPARED_BLOCK_COUNT);
     }
 
     /// Records that the blocks without a certificate were abandoned. If `is_master_live`, the
@@ -480,6 +520,30 @@ mod tests {
         }
         owner.run_block(1_000, 50);
         assert_eq!(owner.0.get_limit().total_work, GRANTED_WORK);
+    }
+
+    #[test]
+    fn window_ignores_a_vote_time_that_no_size_avoids() {
+        const LINK_WORK_PER_MS: u64 = 1_000;
+        for (offered_work, expected_limit) in [
+            (200_000, BindingLimit::None),
+            (u64::MAX, BindingLimit::Decay),
+        ] {
+            let (mut owner, mut certified_at_ms, mut blocks) = (Owner::new(1), 0, Vec::new());
+            for _ in 0..60 {
+                owner.1 = owner
+                    .1
+                    .max((certified_at_ms / TICK_MS).saturating_sub(1) * TICK_MS);
+                let (work, limit) = owner.build_block(offered_work);
+                certified_at_ms = owner.1.max(certified_at_ms) + 700 + work / LINK_WORK_PER_MS;
+                owner.0.record_certificate(certified_at_ms, owner.1);
+                blocks.push((work, limit));
+            }
+            let (work, limits): (Vec<_>, Vec<_>) = blocks[20..].iter().copied().unzip();
+            assert!(limits.contains(&expected_limit), "{blocks:?}");
+            assert!(work.iter().sum::<u64>() / 40 >= 200_000, "{blocks:?}");
+            assert!(work.iter().all(|work| *work <= 1_600_000), "{blocks:?}");
+        }
     }
 
     #[test]

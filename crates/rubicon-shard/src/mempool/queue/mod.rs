@@ -27,6 +27,9 @@ use crate::window::Size;
 const BURST_TIMEOUT_MS: u64 = 7_000;
 /// How long the externals of a connection may wait once it has exceeded [`BURST_TIMEOUT_MS`].
 const OVERLOAD_TIMEOUT_MS: u64 = 1_000;
+/// After an outage of several shards, all clients' backlogs arrive together and share the cores. For
+/// this long, only memory limits the queue.
+const OUTAGE_BACKLOG_TIMEOUT_MS: u64 = 30_000;
 /// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_MS`].
 const MAX_BURST_TICKS: usize = 12;
 /// The externals that an overloading connection may always queue.
@@ -89,11 +92,12 @@ struct Connection<X> {
 }
 
 impl<X> Connection<X> {
-    fn update_full_flag(&mut self, now_ms: MonotonicMs) {
+    fn update_full_flag(&mut self, now_ms: MonotonicMs, backlog_until_ms: MonotonicMs) {
         let limit = self.peak_taken_count.max(MIN_OVERLOAD_EXTERNALS);
         let is_overloading = now_ms < self.overloading_until_ms;
         let is_full = match is_overloading {
             true => self.external_count > limit,
+            false if now_ms < backlog_until_ms => false,
             false => self.saturated_ticks > 2 && self.external_count > MAX_BURST_TICKS * limit,
         };
         if is_full {
@@ -241,6 +245,8 @@ pub(super) struct Queue<X> {
     schedule: Schedule,
     totals: Totals,
     max_bytes: usize,
+    /// The end of [`OUTAGE_BACKLOG_TIMEOUT_MS`].
+    backlog_until_ms: MonotonicMs,
 }
 
 impl<X> Queue<X> {
@@ -251,9 +257,15 @@ impl<X> Queue<X> {
         }
     }
 
+    /// Lets the backlog of an outage that ends at `now_ms` wait longer than a burst.
+    pub fn expect_backlog(&mut self, now_ms: MonotonicMs) {
+        self.backlog_until_ms = now_ms + OUTAGE_BACKLOG_TIMEOUT_MS;
+    }
+
     pub fn clear(&mut self) {
         *self = Self {
             max_bytes: self.max_bytes,
+            backlog_until_ms: self.backlog_until_ms,
             ..Self::default()
         };
     }
@@ -341,7 +353,7 @@ impl<X> Queue<X> {
         connection.last_arrival_ms = now_ms;
         connection.byte_count += chunk.byte_count;
         connection.external_count += chunk.candidates.len();
-        connection.update_full_flag(now_ms);
+        connection.update_full_flag(now_ms, self.backlog_until_ms);
         match connection
             .sessions
             .iter_mut()
@@ -374,6 +386,7 @@ impl<X> Queue<X> {
         for id in Vec::from_iter(queued.map(|(id, _)| *id)) {
             let timeout_ms = match now_ms < self.connections[&id].overloading_until_ms {
                 true => OVERLOAD_TIMEOUT_MS,
+                false if now_ms < self.backlog_until_ms => OUTAGE_BACKLOG_TIMEOUT_MS,
                 false => BURST_TIMEOUT_MS,
             };
             self.shed_chunks(id, now_ms, &mut shed, |first| {
@@ -414,7 +427,7 @@ impl<X> Queue<X> {
             }
             !chunks.is_empty()
         });
-        connection.update_full_flag(now_ms);
+        connection.update_full_flag(now_ms, self.backlog_until_ms);
     }
 
     /// Takes externals in turns, within `allowance`, until their cost reaches `max_cost`.
@@ -443,7 +456,7 @@ impl<X> Queue<X> {
                 if connection.sessions.is_empty() {
                     (connection.is_scheduled, connection.saturated_ticks) = (false, 0);
                 }
-                connection.update_full_flag(now_ms);
+                connection.update_full_flag(now_ms, self.backlog_until_ms);
             });
             match turn {
                 Some(turn) if !self.connections[&turn.connection].is_scheduled => {}

@@ -1,0 +1,15 @@
+# known-20: slow votes shrank the window to its minimum
+
+**Found by** the project's own runs ([one window](one-window.md)).
+
+**Symptom.** With syncs of 500 ms on the verifiers, blocks shrank to 1/500 of their limit, and most payments were refused at 30% of the capacity.
+
+**Cause.** The decay took every late certificate for the effect of the block's size.
+
+**Fix.** If a block of a third of the size is certified no sooner than one of the last six, that vote time counts as fixed. The window then decays only for blocks that take over half a tick longer.
+
+**Wrong guesses.** Comparing only with the block that started the decay never matched if that block was truly too large. Following each new vote time failed because a busy disk alternates between one and two syncs.
+
+**Cost.** A link that all shards share can look like a fixed delay, and then adds up to 1.5 s per block.
+
+**Tests.** `window_ignores_a_vote_time_that_no_size_avoids`, and the scenario of slow votes in `backlogs.rs`.
