@@ -1,6 +1,7 @@
 //! The workload file: the chain's size, traffic classes, phases and faults.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU8;
 use std::path::Path;
 
 use anstream::eprintln;
@@ -35,6 +36,9 @@ pub struct Workload {
     /// A local cluster delays every message between two servers by half of this.
     #[serde(default)]
     pub round_trip_ms: u16,
+    /// The run fails unless some shard has had this many open ranges.
+    #[serde(default)]
+    pub min_open_ranges: u32,
     /// The kinds of traffic.
     #[serde(rename = "class")]
     pub classes: Vec<Class>,
@@ -62,6 +66,9 @@ pub struct Class {
     /// The inclusive range of transfers under one signature.
     #[serde(default = "default_recipients")]
     pub recipients: [u8; 2],
+    /// The number of consecutive transfers that go to one drawn recipient.
+    #[serde(default = "default_transfers_per_recipient")]
+    pub transfers_per_recipient: NonZeroU8,
     /// Expiry after the scheduled send time; negative means already expired.
     #[serde(default = "default_ttl_s")]
     pub ttl_s: f64,
@@ -164,6 +171,10 @@ fn default_verifiers_per_validator() -> u8 {
 
 fn default_recipients() -> [u8; 2] {
     [1, 1]
+}
+
+fn default_transfers_per_recipient() -> NonZeroU8 {
+    NonZeroU8::MIN
 }
 
 fn default_ttl_s() -> f64 {

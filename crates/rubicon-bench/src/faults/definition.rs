@@ -61,6 +61,8 @@ pub enum Action {
     DelayDiffs,
     /// Discards slice deliveries.
     DropDiffs,
+    /// Admits payments to congested destinations.
+    IgnoreBackPressure,
 }
 
 /// A number, or `"all"`.
@@ -83,7 +85,7 @@ impl Action {
     /// Returns whether the action needs control of the operating system's processes, which the
     /// admin port does not give.
     pub fn needs_supervisor(self) -> bool {
-        !self.is_diff_fault() && self != Self::Partition
+        !self.is_diff_fault() && !matches!(self, Self::Partition | Self::IgnoreBackPressure)
     }
 }
 

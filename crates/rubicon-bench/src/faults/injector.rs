@@ -179,7 +179,10 @@ impl Injector {
                     .iter()
                     .try_for_each(|node| supervisor.pause_node(*node))?;
             }
-            Action::Partition | Action::DelayDiffs | Action::DropDiffs => {
+            Action::Partition
+            | Action::DelayDiffs
+            | Action::DropDiffs
+            | Action::IgnoreBackPressure => {
                 drop(transition);
                 self.send_settings(&nodes)?
             }
@@ -297,6 +300,7 @@ impl Injector {
             let (shards, from_shards) = (list(fault.shard), list(fault.from_shard));
             match fault.action {
                 Action::Partition => settings.partitioned = true,
+                Action::IgnoreBackPressure => settings.ignores_back_pressure = true,
                 Action::DelayDiffs => settings.slices.push(SliceFault::Delay {
                     shards,
                     from_shards,

@@ -195,10 +195,14 @@ impl ShardGenerator {
         let (state, random) = (&mut self.classes[arrival.class_index], &mut self.random);
         let (key_index, sender) = state.sender.draw(&self.population, self.shard, random);
         let [minimum, maximum] = state.class.recipients;
+        let mut address = sender;
         let mut recipients: Vec<Recipient> = (0..random.random_range(minimum..=maximum))
-            .map(|_| Recipient {
-                address: state.receiver.draw(&self.population, random),
-                amount: random.random_range(1..=MAX_AMOUNT),
+            .map(|index| {
+                if index % state.class.transfers_per_recipient == 0 {
+                    address = state.receiver.draw(&self.population, random);
+                }
+                let amount = random.random_range(1..=MAX_AMOUNT);
+                Recipient { address, amount }
             })
             .collect();
         if kind == SubmissionKind::InsufficientFunds {

@@ -168,6 +168,12 @@ impl Report {
             .iter()
             .map(|second| second.settled_count)
             .sum();
+        let range_counts = history.list_blocks().map(|block| block.open_range_count);
+        let peak_open_ranges = range_counts.max().unwrap_or(0);
+        let min_open_ranges = run.workload.min_open_ranges;
+        let range_error = (peak_open_ranges < min_open_ranges).then(|| {
+            format!("peak_open_ranges is {peak_open_ranges}; min_open_ranges is {min_open_ranges}")
+        });
         Ok(Self {
             name: run.workload.name.clone(),
             start_unix_ms: run.start_unix_ms,
@@ -176,18 +182,14 @@ impl Report {
                 .map(|index| summarize_phase(&run, &timeline, &history, index))
                 .collect(),
             faults: faults.enumerate().map(measure_fault).collect(),
-            peak_open_ranges: history
-                .list_blocks()
-                .map(|block| block.open_range_count)
-                .max()
-                .unwrap_or(0),
+            peak_open_ranges,
             audit: rubicon_audit::merge_summaries(&run.genesis, &run.audit),
             roles: (run.usage.iter())
                 .map(|(role, usage)| (role.clone(), usage.summarize(settled_count)))
                 .collect(),
             finality_gaps: history.list_gaps(),
             seconds: summarize_seconds(&run, &history),
-            errors: run.errors,
+            errors: run.errors.into_iter().chain(range_error).collect(),
         })
     }
 
