@@ -2,6 +2,7 @@
 
 mod admission;
 mod archive;
+mod backlogs;
 mod batches;
 mod byzantine;
 mod capacity;
@@ -12,11 +13,13 @@ mod epochs;
 mod evidence;
 mod failover;
 mod floods;
+mod hot_accounts;
 mod keys;
 mod known_issues;
 mod mock_collator;
 mod providers;
 mod queues;
+mod recent_results;
 mod reconfiguration;
 mod resources;
 mod restores;

@@ -1,123 +1,16 @@
-//! Hot accounts, throttles and the order of one sender's payments.
-
-use std::time::Duration;
+//! Hot accounts that affect others.
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_ledger::Action;
-use rubicon_master::Congestion;
-use rubicon_network::simulated::LinkConditions;
-use rubicon_simulation::{ChainParameters, Cluster, Traffic, run_scenario};
-use rubicon_types::{Address, Limits, Progress, TICK_MS};
+use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_types::Progress;
 
 use super::poll_until;
-use crate::{DESTINATION, SOURCE, get_header, wait_for_answer, warm_up};
+use crate::{
+    DESTINATION, SOURCE, get_header,
+    hot_accounts::{create_slow_account_parameters, submit_hot_payments},
+};
 
-/// Each account executes one credit per block.
-fn create_slow_account_parameters() -> ChainParameters {
-    ChainParameters {
-        limits: Limits {
-            account_quota_work: 1,
-            max_account_work: 1,
-            ..Limits::default()
-        },
-        ..ChainParameters::default()
-    }
-}
-
-fn is_throttled(cluster: &Cluster, address: &Address) -> bool {
-    Congestion::new(&cluster.get_master_state())
-        .check_destination(address)
-        .is_err()
-}
-
-/// engine-3: a range searches every slice up to its last message, and the cache has dropped them.
-#[test]
-#[should_panic(expected = "one payment to a draining account stopped its shard")]
-fn payment_to_a_draining_hot_account_does_not_stop_its_shard() {
-    let mut parameters = ChainParameters {
-        shard_count: 4,
-        inbound_caches_bytes: vec![16 << 10],
-        ..ChainParameters::default()
-    };
-    // An account executes 5 credits per block.
-    (
-        parameters.limits.account_quota_work,
-        parameters.limits.max_account_work,
-    ) = (20, 20);
-    run_scenario(1, parameters, async |cluster| {
-        cluster.fabric.set_conditions(LinkConditions {
-            latency: Duration::from_millis(10),
-            ..LinkConditions::default()
-        });
-        warm_up(cluster, Traffic::default()).await;
-        let hot_account = cluster.chain.get_address(DESTINATION, 0);
-        (0..3).for_each(|_| _ = cluster.submit_payment(SOURCE, &[hot_account; 250], 1));
-        let get_backlog = || get_header(cluster, DESTINATION).progress.backlog_count;
-        cluster
-            .wait_until("the backlog is deep", 5_000, || get_backlog() > 700)
-            .await;
-        cluster
-            .wait_until("the backlog has nearly drained", 200_000, || {
-                get_backlog() < 50
-            })
-            .await;
-        let first_height = cluster.get_height(DESTINATION) as usize;
-        let payment = cluster.submit_payment(SOURCE, &[hot_account], 1);
-        wait_for_answer(cluster, payment, PaymentStatus::Settled, 60_000).await;
-        let blocks = cluster.history.list_blocks(DESTINATION);
-        let intervals_ms = blocks[first_height..]
-            .windows(2)
-            .map(|pair| pair[1].block.header.chain_time_ms - pair[0].block.header.chain_time_ms);
-        let interval_ms = intervals_ms.max().unwrap();
-        assert!(
-            interval_ms == TICK_MS,
-            "one payment to a draining account stopped its shard for {interval_ms} ms"
-        );
-    });
-}
-
-/// engine-6: no header reports that a forwarding rule was removed.
-#[test]
-#[should_panic(expected = "an account without a forwarding rule is still throttled")]
-fn removing_a_forwarding_rule_lifts_the_throttle() {
-    run_scenario(1, create_slow_account_parameters(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let key = &cluster.chain.accounts[SOURCE.index()][2];
-        let (forwarder, target) = (key.address(), cluster.chain.get_address(DESTINATION, 1));
-        let set_share = async |share_basis_points| {
-            let content = cluster.create_content(
-                key,
-                Action::SetForwarding {
-                    target,
-                    share_basis_points,
-                },
-            );
-            wait_for_answer(
-                cluster,
-                cluster.submit_content(&content, key),
-                PaymentStatus::Settled,
-                5_000,
-            )
-            .await;
-        };
-        set_share(10_000).await;
-        cluster.submit_payment(SOURCE, &[&[forwarder][..], &[target; 60]].concat(), 100);
-        cluster
-            .wait_until("the forwarder is throttled", 5_000, || {
-                is_throttled(cluster, &forwarder)
-            })
-            .await;
-        set_share(0).await;
-        let is_lifted = poll_until(cluster, 20_000, || !is_throttled(cluster, &forwarder)).await;
-        assert!(is_throttled(cluster, &target));
-        assert!(
-            is_lifted,
-            "an account without a forwarding rule is still throttled after 20 s"
-        );
-    });
-}
-
-/// known-19: a header lists only 128 open ranges, and `executed_to` waits for the others.
+/// known-19: a header lists only 128 congested accounts, so more of them throttle the whole shard.
 #[test]
 #[should_panic(expected = "a payment to an account without a backlog has not settled")]
 fn unlisted_ranges_do_not_delay_other_accounts() {
@@ -127,9 +20,7 @@ fn unlisted_ranges_do_not_delay_other_accounts() {
     };
     run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
-        let hot_accounts =
-            Vec::from_iter((1..=150).map(|index| cluster.chain.get_address(DESTINATION, index)));
-        (0..40).for_each(|_| _ = cluster.submit_payment(SOURCE, &hot_accounts, 1));
+        submit_hot_payments(cluster);
         let has_unlisted_range = || {
             get_header(cluster, DESTINATION).progress.open_range_count as usize
                 > Progress::MAX_LISTED

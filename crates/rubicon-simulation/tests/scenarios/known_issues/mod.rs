@@ -10,7 +10,7 @@ mod retention;
 use rubicon_simulation::Cluster;
 
 /// Like [`Cluster::wait_until`], but returns false after `timeout_ms`.
-async fn poll_until(
+pub(crate) async fn poll_until(
     cluster: &Cluster,
     timeout_ms: u64,
     mut is_satisfied: impl FnMut() -> bool,

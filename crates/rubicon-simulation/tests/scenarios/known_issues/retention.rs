@@ -1,19 +1,14 @@
 //! Logs that keep too much or too little.
 
-use rubicon_admission::PaymentQuery;
-use rubicon_client::proto::PaymentStatus;
-use rubicon_ledger::Action;
 use rubicon_replica::ReadError;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
 use crate::{
-    DESTINATION, SOURCE,
-    admission::get_admission,
-    create_pruning_parameters,
+    DESTINATION, SOURCE, create_pruning_parameters,
     resources::{BLOCK_KIND, list_records},
     sync::wait_until_ready,
-    wait_for_answer, warm_up,
+    warm_up,
 };
 
 /// known-18: a trace needs the block's inbound slices, which their sources prune independently.
@@ -104,44 +99,6 @@ fn log_stops_growing_while_a_committee_lacks_its_quorum() {
         assert!(
             added_count <= 3,
             "without a committee's quorum, the log grew by {added_count} blocks of one height"
-        );
-    });
-}
-
-/// known-4: a small disk budget prunes blocks within the collators' window of 90 s.
-#[test]
-#[should_panic(expected = "a result that is 60 s old is unavailable")]
-fn recent_result_survives_pruning() {
-    run_scenario(1, create_pruning_parameters(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let key = &cluster.chain.accounts[SOURCE.index()][0];
-        let content = cluster.create_content(
-            key,
-            Action::SetForwarding {
-                target: key.address(),
-                share_basis_points: 0,
-            },
-        );
-        wait_for_answer(
-            cluster,
-            cluster.submit_content(&content, key),
-            PaymentStatus::Settled,
-            5_000,
-        )
-        .await;
-        let query = PaymentQuery::Payment(cluster.sign_content(&content, key));
-        let prove_status = async || {
-            get_admission(cluster)
-                .prove_status(&query)
-                .await
-                .map(|result| result.status())
-        };
-        assert_eq!(prove_status().await, Ok(PaymentStatus::Debited));
-        cluster.sleep_ms(60_000).await;
-        assert_eq!(
-            prove_status().await,
-            Ok(PaymentStatus::Debited),
-            "a result that is 60 s old is unavailable"
         );
     });
 }

@@ -1,0 +1,66 @@
+//! The results that a collator must prove without an indexer.
+
+use rubicon_admission::PaymentQuery;
+use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::Action;
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+
+use crate::{
+    SOURCE, admission::get_admission, create_pruning_parameters, wait_for_answer, warm_up,
+};
+
+#[test]
+fn recent_result_survives_pruning() {
+    let parameters = ChainParameters {
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let content = cluster.create_content(
+            key,
+            Action::SetForwarding {
+                target: key.address(),
+                share_basis_points: 0,
+            },
+        );
+        wait_for_answer(
+            cluster,
+            cluster.submit_content(&content, key),
+            PaymentStatus::Settled,
+            5_000,
+        )
+        .await;
+        let query = PaymentQuery::Payment(cluster.sign_content(&content, key));
+        let prove_status = async || {
+            get_admission(cluster)
+                .prove_status(&query)
+                .await
+                .map(|result| result.status())
+        };
+        assert_eq!(prove_status().await, Ok(PaymentStatus::Debited));
+        cluster.sleep_ms(60_000).await;
+        assert_eq!(
+            prove_status().await,
+            Ok(PaymentStatus::Debited),
+            "a result that is 60 s old is unavailable"
+        );
+        let collators = cluster.chain.list_collators(SOURCE);
+        cluster.inject_fault(&collators, Fault::Kill, 1_000).await;
+        cluster.wait_for_blocks(20, 25_000).await;
+        assert_eq!(prove_status().await, Ok(PaymentStatus::Debited));
+        let get_first_segment = || {
+            cluster
+                .get_node(collators[0])
+                .unwrap()
+                .store
+                .first_segment()
+        };
+        cluster
+            .wait_until("older blocks are pruned", 60_000, || {
+                get_first_segment() > 0
+            })
+            .await;
+    });
+}
