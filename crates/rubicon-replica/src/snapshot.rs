@@ -26,7 +26,7 @@ use crate::{
     chain::{Chain, SharedChain},
     context::ShardContext,
     fetch::download_final_block,
-    peers::REQUEST_TIMEOUT,
+    peers::{FetchError, REQUEST_TIMEOUT},
     process::MAX_CONCURRENT_DOWNLOADS,
     protocol::{Request, SnapshotChunk},
 };
@@ -41,6 +41,8 @@ const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REUSED_AGE_BLOCKS: u64 = 2;
 /// An older snapshot is downloaded only if no peer has a newer one: its successors may soon be pruned.
 const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
+/// Above the longest supported round trip.
+const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(550);
 /// A download may take this long, plus [`DOWNLOAD_US_PER_ACCOUNT`] for the share that has arrived.
 const DOWNLOAD_GRACE_US: u64 = 5_000_000;
 /// About 2 MB/s. It counts the accounts in the final header, because a provider can claim any size.
@@ -259,9 +261,28 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
     }
 }
 
+/// Sends an empty request to the providers in turn, until one answers. A request for a chunk is not
+/// hedged, because of its size, so each silent provider would cost its whole timeout.
+async fn suspect_silent_providers(snapshots: &Snapshots<impl Application>) {
+    let (shard, peers) = (
+        snapshots.chain.blocks.id,
+        &snapshots.chain.blocks.process.peers,
+    );
+    let request = Request::Batches {
+        shard,
+        hashes: Vec::new(),
+    };
+    let probe = async |peer| {
+        let response = peers.try_request_from::<Vec<Vec<u8>>>(peer, &request).await;
+        (response != Err(FetchError::Failed)).then_some(())
+    };
+    (peers.fetch_hedged(snapshots.rank_providers(), PROBE_HEDGE_DELAY, probe)).await;
+}
+
 async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
     let shard = &snapshots.chain.blocks;
     let process = &shard.process;
+    suspect_silent_providers(snapshots).await;
     let ranked = snapshots.rank_providers();
     let mut attempts: VecDeque<_> = (ranked.into_iter())
         .map(|peer| (peer, MAX_PREFERRED_AGE_BLOCKS))

@@ -24,6 +24,7 @@ mod reconfiguration;
 mod resources;
 mod restores;
 mod seeds;
+mod silent_providers;
 mod slow_links;
 mod slow_restarts;
 mod sync;

@@ -102,26 +102,3 @@ fn restart_without_a_validator_and_an_owner_resumes_within_five_seconds() {
         });
     }
 }
-
-/// checks-2: a snapshot download awaits each silent provider in turn.
-#[test]
-#[should_panic(expected = "a standby with an empty disk resumes the shard after")]
-fn wiped_standby_replaces_a_silent_owner_within_five_seconds() {
-    for index in 0..4 {
-        run_scenario(1, ChainParameters::default(), async |cluster| {
-            // An empty disk then needs a snapshot.
-            cluster.wait_for_blocks(70, 60_000).await;
-            let collators = cluster.chain.list_collators(SOURCE);
-            let silent = [collators[0], cluster.chain.list_verifiers(SOURCE)[index]];
-            cluster.start_fault(&silent, Fault::Pause, 30_000);
-            cluster
-                .inject_fault(&collators[1..], Fault::WipeDisk, 1)
-                .await;
-            let delay_ms = measure_resumption(cluster).await;
-            assert!(
-                delay_ms <= 5_000,
-                "a standby with an empty disk resumes the shard after {delay_ms} ms"
-            );
-        });
-    }
-}

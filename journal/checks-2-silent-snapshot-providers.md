@@ -1,0 +1,13 @@
+# checks-2: a snapshot download awaited each silent provider in turn
+
+**Found by** holding the simulation to the promised 5 s.
+
+**Symptom.** With the owner and one validator paused, a standby with an empty disk resumed its shard after more than 5 s.
+
+**Cause.** A request for a chunk is not hedged, so each silent provider cost seconds.
+
+**Fix.** A download starts with an empty, hedged request, which moves the silent providers to the end of the order.
+
+**Cost.** One round trip per download, and 550 ms per silent provider.
+
+**Test.** `wiped_standby_replaces_a_silent_owner_within_five_seconds`.
