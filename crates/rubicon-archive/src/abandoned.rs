@@ -88,7 +88,7 @@ impl<A: Application> ArchiveReader<A> {
                     .is_empty()
                 && let Some(epoch) = self.verifier().get_epoch(number)
                 && !self.verifier().is_undone(epoch)
-                && let Some(height) = self.find_abandoned_height(epoch, &chain).await?
+                && let Some(height) = self.find_abandoned_height(epoch, &chain, false).await?
             {
                 let problem =
                     format!("it has abandoned the archived master blocks from height {height}");
@@ -114,7 +114,8 @@ impl<A: Application> ArchiveReader<A> {
         epoch: &Epoch,
         chain: &impl RecoveredChain,
     ) -> Result<()> {
-        if let Some(height) = self.find_abandoned_height(epoch, chain).await? {
+        // The markers claim the heights of hidden blocks until this object rewinds them.
+        if let Some(height) = self.find_abandoned_height(epoch, chain, true).await? {
             let epoch = epoch.number();
             tracing::warn!(
                 epoch,
@@ -131,11 +132,13 @@ impl<A: Application> ArchiveReader<A> {
     }
 
     /// Follows parent hashes down from the parent of `epoch` until the archive matches. Below a
-    /// lost block, the outages of the two branches decide.
+    /// lost block, the outages of the two branches decide. With `includes_dropped`, a block that a
+    /// start already hides counts too.
     async fn find_abandoned_height(
         &self,
         epoch: &Epoch,
         chain: &impl RecoveredChain,
+        includes_dropped: bool,
     ) -> Result<Option<u64>> {
         let number = epoch.number();
         let directories = self.list_directories(|other| other < number).await?;
@@ -151,6 +154,9 @@ impl<A: Application> ArchiveReader<A> {
             match read_summary(height, true).await? {
                 Some(archived) if archived.hash() == hash => break,
                 Some(_) => abandoned_height = Some(height),
+                None if includes_dropped && self.has_dropped_block(height, number).await? => {
+                    abandoned_height = Some(height);
+                }
                 None => {}
             }
             let summary = match read_summary(height, false).await? {

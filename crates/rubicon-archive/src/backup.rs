@@ -85,7 +85,10 @@ impl Archive {
         if tip.config.epoch >= start.config.epoch || tip.height <= start.parent_height {
             return Ok(());
         }
-        let reader = StreamReader::new(Stream::new(backup, epoch, MASTER_STREAM));
+        let reader = StreamReader::new(
+            Stream::new(backup, epoch, MASTER_STREAM),
+            Default::default(),
+        );
         let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
         if ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some()
             || (backup.read_newest_state().await?)
@@ -126,7 +129,7 @@ impl Archive {
         let own_directories = self.list_master_directories(epoch).await?;
         let backup_directories = backup.list_master_directories(epoch).await?;
         let own = read_nearest_state(&own_directories, u64::MAX).await?;
-        let reader = StreamReader::new(Stream::new(self, epoch, MASTER_STREAM));
+        let reader = StreamReader::new(Stream::new(self, epoch, MASTER_STREAM), Default::default());
         for (stream, directory_height) in backup_directories.iter().rev() {
             for name in stream.list_names(*directory_height).await? {
                 let object = stream.read_object::<MasterObject>(&name).await;

@@ -22,7 +22,9 @@ use crate::{
     shard_blocks::{
         ShardObject, decode_block, encode_idle_block, format_block_stream, has_header, is_idle,
     },
-    stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamReader, format_epoch_directory},
+    stream::{
+        DIRECTORY_HEIGHTS, ObjectEnds, Stream, StreamObject, StreamReader, format_epoch_directory,
+    },
 };
 
 /// The readers of streams, by epoch and name.
@@ -55,6 +57,7 @@ struct ReaderState<A> {
     abandoned_height: Mutex<(Weak<MasterObject>, u32, Option<u64>)>,
     master_streams: StreamReaders<MasterObject>,
     shard_streams: StreamReaders<ShardObject>,
+    object_ends: ObjectEnds,
 }
 
 pub(crate) fn format_epoch_start_name(epoch: u32) -> String {
@@ -71,10 +74,11 @@ impl<A: Application> ArchiveReader<A> {
             genesis,
             verifier,
             DamagePolicy::Strict,
+            ObjectEnds::default(),
         )
     }
 
-    /// A reader that shares the epochs, but reads every object from the storage again.
+    /// A reader that shares the epochs, but reads each object that may hold a block from the storage again.
     pub fn clone_without_cache(&self) -> Self {
         self.clone_with_policy(self.0.damage_policy)
     }
@@ -102,6 +106,7 @@ impl<A: Application> ArchiveReader<A> {
             genesis.clone(),
             verifier.clone(),
             damage_policy,
+            self.0.object_ends.clone(),
         )
     }
 
@@ -117,6 +122,7 @@ impl<A: Application> ArchiveReader<A> {
     pub fn clear_cache(&self) {
         self.0.master_streams.lock().clear();
         self.0.shard_streams.lock().clear();
+        self.0.object_ends.lock().clear();
     }
 
     fn from_verifier(
@@ -125,6 +131,7 @@ impl<A: Application> ArchiveReader<A> {
         genesis: Arc<Genesis>,
         verifier: FinalityVerifier,
         damage_policy: DamagePolicy,
+        object_ends: ObjectEnds,
     ) -> Self {
         Self(Arc::new(ReaderState {
             application,
@@ -137,6 +144,7 @@ impl<A: Application> ArchiveReader<A> {
             abandoned_height: Mutex::default(),
             master_streams: Mutex::default(),
             shard_streams: Mutex::default(),
+            object_ends,
         }))
     }
 
@@ -497,6 +505,22 @@ impl<A: Application> ArchiveReader<A> {
         reader.find_entry(height, select).await
     }
 
+    /// Whether a directory before `end_epoch` has a master block at `height` that a start has dropped.
+    pub(crate) async fn has_dropped_block(&self, height: u64, end_epoch: u32) -> Result<bool> {
+        let select = |object: &Arc<MasterObject>| {
+            (object.get_block(height)).filter(|block| self.verifier().is_dropped(&block.summary))
+        };
+        for epoch in self.order_epochs(height) {
+            let reader = self.get_stream(&self.0.master_streams, epoch, MASTER_STREAM.to_owned());
+            if epoch < end_epoch
+                && ignore_invalid(reader.find_entry(height, select).await)?.is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
     /// The first master block in `height..end_height` that lists a block of `shard`.
     async fn find_block_listing(
         &self,
@@ -541,7 +565,8 @@ impl<A: Application> ArchiveReader<A> {
         name: String,
     ) -> Arc<StreamReader<T>> {
         let create = |(_, name): &(u32, String)| {
-            Arc::new(StreamReader::new(Stream::new(self.archive(), epoch, name)))
+            let stream = Stream::new(self.archive(), epoch, name);
+            Arc::new(StreamReader::new(stream, self.0.object_ends.clone()))
         };
         streams
             .lock()

@@ -15,6 +15,7 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use parking_lot::Mutex;
 use rubicon_types::Hash;
 
 use crate::{
@@ -421,11 +422,16 @@ fn get_height_range<T: StreamObject>(entries: &[T::Entry]) -> RangeInclusive<u64
     T::get_height(&entries[0])..=T::get_height(&entries[entries.len() - 1])
 }
 
+/// The last height of each primary object that a look-up has passed, by stream and first height.
+/// It outlives a reader's other caches, because each check of a gap would download all of them again.
+pub(crate) type ObjectEnds = Arc<Mutex<BTreeMap<(String, u64), u64>>>;
+
 /// Reads a stream through a cache of the objects that were used last.
 pub(crate) struct StreamReader<T> {
     stream: Stream,
     /// The lock makes concurrent readers of one object download it once.
     cache: tokio::sync::Mutex<ObjectCache<T>>,
+    object_ends: ObjectEnds,
 }
 
 struct ObjectCache<T> {
@@ -436,9 +442,10 @@ struct ObjectCache<T> {
 }
 
 impl<T: StreamObject> StreamReader<T> {
-    pub fn new(stream: Stream) -> Self {
+    pub fn new(stream: Stream, object_ends: ObjectEnds) -> Self {
         Self {
             stream,
+            object_ends,
             cache: tokio::sync::Mutex::new(ObjectCache {
                 objects: VecDeque::new(),
                 primary_heights: BTreeMap::new(),
@@ -478,13 +485,21 @@ impl<T: StreamObject> StreamReader<T> {
                 let known_heights = primary_heights
                     .get(&name.first_height)
                     .filter(|_| is_primary);
+                let is_passed = is_primary && nearest != Some(name.first_height);
+                let key = (self.stream.directory.clone(), name.first_height);
+                let end = (self.object_ends.lock().get(&key).copied()).filter(|_| is_passed);
                 if !name.get_height_range().contains(&height)
+                    || end.is_some_and(|last_height| last_height < height)
                     || known_heights.is_some_and(|heights| !heights.contains(&height))
                 {
                     continue;
                 }
                 match self.stream.read_object::<T>(&name).await {
                     Ok(Some(object)) => {
+                        if is_passed {
+                            let last_height = object.list_heights().pop().unwrap_or(0);
+                            self.object_ends.lock().insert(key, last_height);
+                        }
                         if is_primary {
                             primary_heights.insert(name.first_height, object.list_heights());
                         }
@@ -497,9 +512,7 @@ impl<T: StreamObject> StreamReader<T> {
                     }
                     Ok(None) => {}
                     // A damaged primary object is taken to end where the next object starts.
-                    Err(ArchiveError::Invalid { .. })
-                        if result.is_err()
-                            || (is_primary && nearest != Some(name.first_height)) => {}
+                    Err(ArchiveError::Invalid { .. }) if result.is_err() || is_passed => {}
                     Err(error) => result = Err(error),
                 }
             }

@@ -126,7 +126,15 @@ fn add_recovery(
     parent: &FullEntry,
     dropped_blocks: Vec<Hash>,
 ) {
-    let start = EpochStart {
+    add_start(reader, create_recovery(reader, parent, dropped_blocks));
+}
+
+fn create_recovery(
+    reader: &ArchiveReader<PaymentsApplication>,
+    parent: &FullEntry,
+    dropped_blocks: Vec<Hash>,
+) -> EpochStart {
+    EpochStart {
         previous_id: reader.verifier().latest_epoch().id,
         reason: StartReason::Recovery,
         config: Arc::new(EpochConfig {
@@ -136,7 +144,10 @@ fn add_recovery(
         parent_height: parent.block.block.height,
         parent_hash: parent.block.block.hash(),
         dropped_blocks,
-    };
+    }
+}
+
+fn add_start(reader: &ArchiveReader<PaymentsApplication>, start: EpochStart) {
     let approvals = vec![start.approve(0, &create_key())];
     (reader.verifier())
         .add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])

@@ -87,3 +87,26 @@ async fn check_of_the_epochs_skips_an_undone_recovery() {
     add_recovery(&reader, &blocks[3], Vec::new());
     assert_eq!(reader.check_epochs().await, Ok(()));
 }
+
+#[tokio::test]
+async fn marker_is_rewound_below_the_blocks_that_ancestor_times_drop() {
+    let reader = create_reader();
+    let (verifier, genesis_state) = (reader.verifier(), MasterState::genesis(reader.genesis()));
+    let archived = extend_chain(verifier, &genesis_state, 600, 9);
+    let kept = extend_chain(verifier, archived[3].state.as_ref().unwrap(), 36_000, 9);
+    append_blocks(&reader, 1, &archived).await.unwrap();
+    (reader
+        .archive()
+        .write_progress("a", &create_progress(9))
+        .await)
+        .unwrap();
+    let mut start = create_recovery(&reader, &kept[8], Vec::new());
+    start.set_ancestor_times([(5, kept[0].block.block.time_ms)]);
+    add_start(&reader, start);
+    assert_eq!(reader.read_master_block(5).await, Ok(None));
+    (reader
+        .mark_abandoned_blocks(verifier.latest_epoch(), &&kept[..])
+        .await)
+        .unwrap();
+    assert_eq!(reader.read_progress().await, Ok(vec![4]));
+}

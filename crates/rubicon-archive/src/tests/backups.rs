@@ -271,3 +271,23 @@ async fn backup_of_a_recovered_chain_is_restored_after_an_older_one_with_dropped
     let report = restored.archive().restore_backup(newer.archive()).await;
     assert_eq!(report.unwrap().added_count, 2);
 }
+
+#[tokio::test]
+async fn repeated_look_up_of_a_gap_does_not_read_the_earlier_objects_again() {
+    let reader = create_reader();
+    for heights in [1..=3, 4..=6] {
+        write_legacy_object(reader.archive(), heights, 0).await;
+    }
+    let read_gap = async || {
+        let reader = reader.clone_without_cache();
+        (reader.read_shard_entry(1, STREAM.into(), 7, |_| true).await).unwrap()
+    };
+    assert_eq!(read_gap().await, None);
+    // Only a read of the first object would find the entry.
+    let bytes = encode_object(&ShardObject::pack_entries(&create_entries(1..=7)));
+    let name = format!("{DIRECTORY}/000000000001");
+    reader.archive().replace_object(&name, bytes).await.unwrap();
+    assert_eq!(read_gap().await, None);
+    reader.clear_cache();
+    assert!(read_gap().await.is_some());
+}
