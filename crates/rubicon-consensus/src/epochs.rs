@@ -28,6 +28,7 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Applies while the process is not synced, or an epoch is prepared.
 const SHORT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Without a recent block, one in this many polls may go to a process that runs no consensus.
+/// Otherwise a validator sends it to a collator, which may know a start that all validators have lost.
 const POLLS_PER_REPLICA_POLL: u64 = 4;
 /// A process whose head is older also asks the dialers that its topology lacks.
 const MIN_OUTDATED_HEAD_AGE_MS: u64 = 2_000;
@@ -203,9 +204,18 @@ async fn poll_peers(chain: Arc<Chain>) {
     let runtime = &chain.node.runtime;
     let is_complete = chain.node.members.is_complete;
     for poll_count in 1_u64.. {
-        let includes_replicas = !is_complete
-            || (poll_count.is_multiple_of(POLLS_PER_REPLICA_POLL) && !has_recent_head(&chain));
-        if let Some(peer) = select_peer(&chain, includes_replicas) {
+        let is_replica_poll = poll_count.is_multiple_of(POLLS_PER_REPLICA_POLL);
+        // The validators that this process knows may all have left.
+        let includes_replicas = !is_complete || (is_replica_poll && !has_recent_head(&chain));
+        let asks_collator = is_replica_poll && chain.node.members.local_validator.is_some();
+        let is_candidate = |role| match role {
+            Role::Verifier { runs_consensus, .. } => {
+                includes_replicas || (runs_consensus && !asks_collator)
+            }
+            Role::Collator { .. } => includes_replicas || asks_collator,
+            _ => false,
+        };
+        if let Some(peer) = select_peer(&chain, is_candidate) {
             runtime.spawn("epoch_fetch", fetch_starts(Arc::clone(&chain), peer));
             if !is_complete {
                 runtime.spawn("members_fetch", fetch_members(Arc::clone(&chain), peer));
@@ -242,14 +252,8 @@ async fn poll_unlisted_peers(chain: Arc<Chain>) {
     }
 }
 
-/// Selects another consensus process, preferring a reachable one. With `includes_replicas` it may be any
-/// collator or verifier, because the validators that this process knows may all have left.
-fn select_peer(chain: &CommittedChain, includes_replicas: bool) -> Option<NodeId> {
-    let is_candidate = |role| match role {
-        Role::Verifier { runs_consensus, .. } => runs_consensus || includes_replicas,
-        Role::Collator { .. } => includes_replicas,
-        _ => false,
-    };
+/// Selects another process whose role satisfies `is_candidate`, preferring a reachable one.
+fn select_peer(chain: &CommittedChain, is_candidate: impl Fn(Role) -> bool) -> Option<NodeId> {
     let network = &chain.network;
     let mut peers: Vec<_> = (network.get_topology().iter_all())
         .filter(|(id, entry, _)| *id != network.local_id() && is_candidate(entry.role))

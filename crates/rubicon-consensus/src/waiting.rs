@@ -13,7 +13,7 @@ const REPORT_LIFETIME_MS: u64 = 10_000;
 pub(crate) enum WaitReason {
     /// A witness has shown the final block at `height`, and no reachable validator has its data.
     LaterBlock { height: u64 },
-    /// The archive has not shown that there is no later block.
+    /// The archive, or any witness at all, has not shown that there is no later block.
     Archive,
     /// Too few logs are complete to show how far the chain had come.
     IncompleteQuorum,
@@ -39,7 +39,9 @@ impl fmt::Display for WaitReason {
             }
             Self::Archive => {
                 "waiting for an archiver with the chain's archive to show that no later block is \
-                 final; start it, or run `rubicon confirm-start` if no newer data has ever existed"
+                 final (any collator or indexer suffices after a stop of under a minute, or on a chain \
+                 without an archiver); start it, or run `rubicon confirm-start` if no newer data has \
+                 ever existed"
             }
             Self::IncompleteQuorum => {
                 "too many validators have empty, restored or damaged data directories; start the \

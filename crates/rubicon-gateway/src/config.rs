@@ -1,6 +1,6 @@
 //! The gateway's settings.
 
-use std::num::NonZeroU32;
+use std::{num::NonZeroU32, path::PathBuf};
 
 use rubicon_listener::{Peers, PortConfig, TlsConfig};
 use serde::{Deserialize, Serialize};
@@ -37,6 +37,9 @@ pub struct GatewayConfig {
     /// The processes that get reserved capacity.
     #[serde(skip)]
     pub peers: Option<Peers>,
+    /// Where the evidence of a fork is kept for the next run.
+    #[serde(skip)]
+    pub fork_file: Option<PathBuf>,
 }
 
 impl Default for GatewayConfig {
@@ -55,6 +58,7 @@ impl Default for GatewayConfig {
             allowed_origins: Vec::new(),
             tls: None,
             peers: None,
+            fork_file: None,
         }
     }
 }

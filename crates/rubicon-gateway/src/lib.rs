@@ -1,11 +1,12 @@
 //! The gateway: the client API for all shards, as gRPC and HTTP/JSON on one port.
 //!
-//! It holds no state that matters. Every call is forwarded through a direct
+//! It stores only the evidence of a fork. Every call is forwarded through a direct
 //! [`Client`], which follows owner changes and proves every final result.
 
 mod activity;
 mod config;
 mod export;
+mod fork_file;
 mod grpc;
 mod http;
 mod limits;
@@ -15,7 +16,7 @@ mod stream_shares;
 mod submit_stream;
 mod unexecuted;
 
-use std::{sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_client::{
@@ -27,7 +28,8 @@ use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use tokio::net::TcpListener;
 
 use crate::{
-    activity::Activity, limits::Limits, multiplexer::Multiplexer, unexecuted::UnexecutedPayments,
+    activity::Activity, fork_file::ForkFile, limits::Limits, multiplexer::Multiplexer,
+    unexecuted::UnexecutedPayments,
 };
 pub use config::GatewayConfig;
 pub use rubicon_listener::TlsConfig;
@@ -43,6 +45,9 @@ pub enum GatewayError {
     /// A TLS file is unreadable or invalid.
     #[error(transparent)]
     Tls(#[from] TlsError),
+    /// The stored evidence of a fork is unreadable or invalid.
+    #[error("cannot read the evidence of a fork in {}: {}; delete it once the chain is recovered", .0.display(), .1)]
+    ForkFile(PathBuf, io::Error),
 }
 
 /// A gateway. Clones share it.
@@ -55,6 +60,7 @@ struct GatewayState {
     acceptor: Acceptor,
     limits: Limits,
     activity: Activity,
+    fork_file: ForkFile,
     multiplexer: Multiplexer,
     unexecuted: Mutex<UnexecutedPayments>,
 }
@@ -63,6 +69,7 @@ impl Gateway {
     /// Creates a gateway for the deployment that `chain_info` describes.
     pub fn new(chain_info: ChainInfo, config: GatewayConfig) -> Result<Self, GatewayError> {
         let client = Client::from_chain_info(chain_info)?;
+        let fork_file = ForkFile::open(config.fork_file.clone(), client.verifier())?;
         Ok(Self(Arc::new(GatewayState {
             acceptor: Acceptor::new(PortConfig {
                 max_connections: config.max_connections,
@@ -72,6 +79,7 @@ impl Gateway {
                 ..PortConfig::default()
             })?,
             limits: Limits::new(&config),
+            fork_file,
             activity: Activity::new(&client),
             multiplexer: Multiplexer::new(&client),
             unexecuted: Mutex::default(),
@@ -87,6 +95,7 @@ impl Gateway {
             self.0.acceptor.serve_connections(listener, router),
             self.0.activity.record_samples(),
             self.0.limits.forget_idle_clients(),
+            self.0.fork_file.run_updates(),
         );
     }
 
@@ -104,7 +113,12 @@ impl Gateway {
     pub fn check_readiness(&self) -> Result<(), String> {
         let fork = self.0.client.verifier().check_fork();
         metrics::gauge!("rubicon_master_fork_detected").set(u8::from(fork.is_err()));
-        fork.map_err(|fork| fork.to_string())?;
+        fork.map_err(|fork| match self.0.fork_file.update_file() {
+            Ok(()) => fork.to_string(),
+            Err(error) => {
+                format!("{fork}; do not restart, since the evidence is not saved: {error}")
+            }
+        })?;
         self.0.activity.check_progress()
     }
 

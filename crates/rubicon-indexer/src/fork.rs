@@ -13,11 +13,10 @@ use rubicon_archive::Witness;
 use rubicon_master::{
     BlockSummary, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence, ProvenBlock,
 };
-use rubicon_types::{ApprovedEpochStart, decode, encode};
 
 use crate::{History, IndexerError, error::Result, tip::Tip};
 
-/// Holds `borsh(epoch starts, encoded ForkEvidence)`. The evidence verifies only with those epochs.
+/// Holds the result of [`ForkEvidence::encode_with_starts`].
 const EVIDENCE_FILE: &str = "fork_evidence";
 
 pub(crate) struct ForkGuard {
@@ -35,7 +34,8 @@ impl ForkGuard {
         match fs::read(data_directory.join(EVIDENCE_FILE)) {
             Ok(bytes) => {
                 let describe = |error| std::io::Error::other(format!("{EVIDENCE_FILE}: {error}"));
-                let evidence = decode_evidence(&bytes, &verifier).map_err(describe)?;
+                let evidence =
+                    ForkEvidence::decode_with_starts(&bytes, &verifier).map_err(describe)?;
                 let _ = detector.observe_evidence(&verifier, evidence);
             }
             Err(error) if error.kind() == ErrorKind::NotFound => {}
@@ -76,7 +76,7 @@ impl ForkGuard {
     fn store_evidence(&self, evidence: &ForkEvidence) -> Result<()> {
         tracing::error!(%evidence, "halted");
         let path = self.data_directory.join(EVIDENCE_FILE);
-        let bytes = encode(&(self.verifier.list_epoch_starts(), evidence.encode()));
+        let bytes = evidence.encode_with_starts(&self.verifier);
         Ok(write_atomically(&path, |file| file.write_all(&bytes))?)
     }
 
@@ -97,20 +97,5 @@ impl ForkGuard {
                 format!("the indexer has halted: {evidence}"),
             ))
         })
-    }
-}
-
-/// Decodes the evidence file, and adds its epoch starts to `verifier`.
-fn decode_evidence(
-    bytes: &[u8],
-    verifier: &FinalityVerifier,
-) -> Result<ForkEvidence, Box<dyn std::error::Error>> {
-    let (starts, evidence): (Vec<ApprovedEpochStart>, Vec<u8>) = decode(bytes)?;
-    verifier.add_epoch_starts(&starts)?;
-    let evidence = ForkEvidence::decode(&evidence)?;
-    // The detector ignores evidence that a recovery has resolved.
-    match evidence.verify(verifier) || evidence.is_resolved(verifier) {
-        true => Ok(evidence),
-        false => Err("it does not prove a fork of this chain".into()),
     }
 }

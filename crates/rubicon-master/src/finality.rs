@@ -264,10 +264,10 @@ impl FinalityVerifier {
         (self.iter_starts()).any(|approved| drops_block(&approved.start, summary))
     }
 
-    /// Whether operators have dropped the block. A reconfiguration drops no block that was final.
+    /// Whether operators have dropped the block. Only a recovery drops a block that was final.
     pub fn is_abandoned(&self, summary: &BlockSummary) -> bool {
         self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
-            start.reason != StartReason::Reconfiguration && drops_block(start, summary)
+            start.reason == StartReason::Recovery && drops_block(start, summary)
         })
     }
 
@@ -355,9 +355,7 @@ impl FinalityVerifier {
     /// Whether `proof` proves the block on any branch that no recovery has dropped. Another start
     /// excludes a final block only if the chain has forked.
     pub fn is_final_on_any_branch(&self, summary: &BlockSummary, proof: &FinalityProof) -> bool {
-        !self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
-            start.reason == StartReason::Recovery && drops_block(start, summary)
-        }) && self.verify_signatures(summary, proof).is_ok()
+        !self.is_abandoned(summary) && self.verify_signatures(summary, proof).is_ok()
     }
 
     /// Proves `block_hash` final in `view` with the votes of `keys`, the secrets of the first

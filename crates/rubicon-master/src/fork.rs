@@ -1,9 +1,9 @@
 //! Detection of final master blocks that cannot be on one chain.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{DecodeError, StartReason, decode, encode};
+use rubicon_types::{ApprovedEpochStart, DecodeError, StartReason, decode, encode};
 
 use crate::{BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterState};
 
@@ -85,28 +85,46 @@ impl ProvenBlock {
 
 /// Two final master blocks of which neither descends from the other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-#[error(
-    "the chain has forked: final master block {} at height {} conflicts with {} at height {}",
-    conflicting.summary.hash(),
-    conflicting.summary.height,
-    known.summary.hash(),
-    known.summary.height
-)]
 pub struct ForkEvidence {
     /// The block that the first process to notice already knew.
     pub known: ProvenBlock,
-    /// The block that it refused.
+    /// The block that it refused. It repeats `known` if the other branch is an upgrade's start, which
+    /// has only the hash of its parent.
     pub conflicting: ProvenBlock,
 }
 
+impl fmt::Display for ForkEvidence {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let describe = |block: &ProvenBlock| {
+            format!(
+                "{} at height {}",
+                block.summary.hash(),
+                block.summary.height
+            )
+        };
+        let other = match self.known.summary == self.conflicting.summary {
+            true => "the start of the next epoch".to_owned(),
+            false => describe(&self.known),
+        };
+        let block = describe(&self.conflicting);
+        write!(
+            formatter,
+            "the chain has forked: final master block {block} conflicts with {other}"
+        )
+    }
+}
+
 impl ForkEvidence {
-    /// A reconfiguration that excludes the final block `known` is the other branch of a fork.
-    fn find_conflicting_start(verifier: &FinalityVerifier, known: &ProvenBlock) -> Option<Self> {
+    /// A reconfiguration or an upgrade that excludes the final block `known` is the other branch of a fork.
+    pub fn find_conflicting_start(
+        verifier: &FinalityVerifier,
+        known: &ProvenBlock,
+    ) -> Option<Self> {
         let approved = (verifier.iter_starts_after(known.summary.epoch).next())
             .filter(|_| verifier.is_dropped(&known.summary))?;
         let evidence = Self {
             known: known.clone(),
-            conflicting: ProvenBlock::from_epoch_start(approved)?,
+            conflicting: ProvenBlock::from_epoch_start(approved).unwrap_or_else(|| known.clone()),
         };
         (!evidence.is_resolved(verifier)).then_some(evidence)
     }
@@ -127,10 +145,30 @@ impl ForkEvidence {
         }
     }
 
+    /// Encodes the evidence after the epoch starts of `verifier`, without which it does not verify.
+    pub fn encode_with_starts(&self, verifier: &FinalityVerifier) -> Vec<u8> {
+        encode(&(verifier.list_epoch_starts(), self.encode()))
+    }
+
+    /// The inverse of [`Self::encode_with_starts`]. It adds the starts to `verifier`, and fails unless
+    /// the evidence is valid or resolved.
+    pub fn decode_with_starts(
+        bytes: &[u8],
+        verifier: &FinalityVerifier,
+    ) -> Result<Self, Box<dyn std::error::Error>> {
+        let (starts, evidence): (Vec<ApprovedEpochStart>, Vec<u8>) = decode(bytes)?;
+        verifier.add_epoch_starts(&starts)?;
+        let evidence = Self::decode(&evidence)?;
+        match evidence.verify(verifier) || evidence.is_resolved(verifier) {
+            true => Ok(evidence),
+            false => Err("it does not prove a fork of this chain".into()),
+        }
+    }
+
     /// Whether both blocks are final, they conflict, and no recovery has resolved that.
     #[must_use]
     pub fn verify(&self, verifier: &FinalityVerifier) -> bool {
-        // The other branch may be a reconfiguration, which excludes the block.
+        // The other branch may be an epoch start, which excludes the block.
         let is_signed = |block: &ProvenBlock| {
             block.commits_to_state()
                 && verifier

@@ -8,8 +8,8 @@ use std::{
 use rubicon_api::{ClientError, Code};
 use rubicon_ledger::{Account, SignedPayment};
 use rubicon_master::{
-    BlockSummary, FinalityError, FinalityProof, FinalityVerifier, ForkDetector, MasterState,
-    ProvenBlock, StateProof,
+    BlockSummary, FinalityError, FinalityProof, FinalityVerifier, ForkDetector, ForkEvidence,
+    MasterState, ProvenBlock, StateProof,
 };
 use rubicon_types::{
     AccountState, Address, ByteReader, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf,
@@ -182,6 +182,20 @@ impl Verifier {
             Some(fork) => Err(ProofError::Fork(fork.to_string())),
             None => Ok(()),
         }
+    }
+
+    /// The evidence of the fork that this verifier has seen, for [`Self::restore_fork`] in a later run.
+    pub fn encode_fork(&self) -> Option<Vec<u8>> {
+        let evidence = self.lock_verified().forks.get_evidence(&self.finality)?;
+        Some(evidence.encode_with_starts(&self.finality))
+    }
+
+    /// Adopts the result of [`Self::encode_fork`]. Every check then fails until a recovery is known.
+    pub fn restore_fork(&self, bytes: &[u8]) -> Result<(), ProofError> {
+        let evidence = ForkEvidence::decode_with_starts(bytes, &self.finality)
+            .map_err(ProofError::from_reason)?;
+        let _ = (self.lock_verified().forks).observe_evidence(&self.finality, evidence);
+        Ok(())
     }
 
     pub(crate) fn get_newest_position(&self) -> MasterPosition {

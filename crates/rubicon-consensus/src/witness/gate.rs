@@ -4,18 +4,16 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::{Mutex, MutexGuard};
 use rubicon_master::ProvenBlock;
-use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
-use rubicon_types::{MonotonicMs, NodeId, Role, decode, encode};
+use rubicon_types::{MonotonicMs, NodeId, Role};
 
 use super::{
-    message::WitnessReport,
-    rules::{Decision, Findings, REQUEST_TIMEOUT_MS},
+    message::fetch_report,
+    rules::{Decision, Findings},
 };
 use crate::{chain::Chain, epochs::install_epoch_starts};
 
-const REQUEST_TIMEOUT: Duration = Duration::from_millis(REQUEST_TIMEOUT_MS);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A witness that has reported is asked again, because it may have restarted with newer data.
 const REFRESH_INTERVAL_MS: u64 = 500;
@@ -31,6 +29,7 @@ pub(crate) struct StartGate {
 struct Reports {
     round: Round,
     is_archive_missing: bool,
+    is_unwitnessed: bool,
     highest_block: Option<ProvenBlock>,
     /// Since when the head has been below a reported block.
     behind_since_ms: MonotonicMs,
@@ -75,6 +74,7 @@ impl StartGate {
             reports: Mutex::new(Reports {
                 round: Round::new(chain, &ids),
                 is_archive_missing: witnesses.clone().any(|(_, role)| is_archiver(role)),
+                is_unwitnessed: true,
                 highest_block: None,
                 behind_since_ms: node.monotonic_ms(),
             }),
@@ -134,6 +134,7 @@ impl StartGate {
             has_silent_witness: !reports.round.silent_witnesses.is_empty(),
             has_pending_request: !reports.round.pending_witnesses.is_empty(),
             is_archive_missing: reports.is_archive_missing,
+            is_unwitnessed: reports.is_unwitnessed,
             is_head_recent: head.height > 0
                 && now_ms.abs_diff(head.time_ms) <= MAX_RECENT_HEAD_AGE_MS,
             are_peers_voting,
@@ -142,6 +143,7 @@ impl StartGate {
         let decision = findings.decide_start();
         // A head that was recent enough does not need the archive once it has aged.
         reports.is_archive_missing &= decision != Decision::Resume;
+        reports.is_unwitnessed &= decision != Decision::Resume;
         decision
     }
 
@@ -154,10 +156,11 @@ impl StartGate {
                 let confirmation_count = count_confirmations(&self.chain);
                 let lacks_chain = self.request_report(witness).await;
                 refresh_at_ms = node.monotonic_ms() + REFRESH_INTERVAL_MS;
-                let has_archive = is_archiver
-                    && lacks_chain.is_some_and(|lacks| !(lacks && self.expects_archived_block()));
+                let has_chain =
+                    lacks_chain.is_some_and(|lacks| !(lacks && self.expects_archived_block()));
                 let mut reports = self.lock_reports();
-                reports.is_archive_missing &= !has_archive;
+                reports.is_archive_missing &= !(is_archiver && has_chain);
+                reports.is_unwitnessed &= !has_chain;
                 if reports.round.confirmation_count == confirmation_count {
                     reports.round.pending_witnesses.remove(&witness);
                     if lacks_chain.is_some() {
@@ -179,10 +182,7 @@ impl StartGate {
     /// Records the valid content of one report, and returns its `lacks_chain`.
     async fn request_report(&self, witness: NodeId) -> Option<bool> {
         let node = &self.chain.node;
-        let payload = encode(&node.members.epoch.number()).into();
-        let response =
-            (node.network).request(witness, Channel::WitnessReport, payload, REQUEST_TIMEOUT);
-        let report: WitnessReport = decode(&response.await.ok()?).ok()?;
+        let report = fetch_report(node, witness).await?;
         install_epoch_starts(&self.chain, &report.epoch_starts).await;
         if let Some(block) = &report.block {
             // A witness that has just started may know the start of that epoch at the next request.

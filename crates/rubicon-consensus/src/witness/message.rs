@@ -1,8 +1,14 @@
 //! The messages between validators and witnesses.
 
+use std::time::Duration;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::ProvenBlock;
-use rubicon_types::ApprovedEpochStart;
+use rubicon_network::Channel;
+use rubicon_types::{ApprovedEpochStart, NodeId, decode, encode};
+
+use super::rules::REQUEST_TIMEOUT_MS;
+use crate::node::Node;
 
 /// What a witness knows. The request is the validator's epoch. Only `lacks_chain` is taken on trust.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -15,10 +21,18 @@ pub(crate) struct WitnessReport {
     pub lacks_chain: bool,
 }
 
+/// Returns `None` if the request fails or the response is malformed.
+pub(super) async fn fetch_report(node: &Node, witness: NodeId) -> Option<WitnessReport> {
+    let payload = encode(&node.members.epoch.number()).into();
+    let timeout = Duration::from_millis(REQUEST_TIMEOUT_MS);
+    let response = (node.network).request(witness, Channel::WitnessReport, payload, timeout);
+    decode(&response.await.ok()?).ok()
+}
+
 /// A validator's view of the request, which is a witness's newest [`ProvenBlock`].
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Comparison {
     pub is_synced: bool,
-    /// A block of the validator's chain that conflicts with it.
+    /// A block of the validator's chain that conflicts with it, or the head of a validator that has halted.
     pub conflicting: Option<ProvenBlock>,
 }

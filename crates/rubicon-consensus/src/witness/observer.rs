@@ -114,8 +114,13 @@ impl Witness {
         } = decode(&request.await.ok()?).ok()?;
         self.knowledge.lock().as_mut()?.synced_answer_count += u64::from(is_synced);
         let (conflicting, verifier) = (conflicting?, self.verifier.clone());
-        let evidence = ForkEvidence { known, conflicting };
-        let verify = move || evidence.verify(&verifier).then_some(evidence);
+        let verify = move || {
+            let excluded = ForkEvidence::find_conflicting_start(&verifier, &conflicting);
+            let mut candidates = [ForkEvidence { known, conflicting }]
+                .into_iter()
+                .chain(excluded);
+            candidates.find(|evidence| evidence.verify(&verifier))
+        };
         let evidence = runtime.compute(Priority::Background, verify).await?;
         self.knowledge.lock().as_mut()?.evidence = Some(evidence);
         Some(())

@@ -21,6 +21,8 @@ pub(super) struct Findings {
     pub has_pending_request: bool,
     /// Whether the chain has an archive, and no archiver has reported from it.
     pub is_archive_missing: bool,
+    /// Whether no witness that has the chain has reported.
+    pub is_unwitnessed: bool,
     /// Whether its newest final block is from about the last minute.
     pub is_head_recent: bool,
     /// Whether so many peers vote that an honest one is among them.
@@ -31,7 +33,7 @@ pub(super) struct Findings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
     Resume,
-    /// Another decision follows within [`WITNESS_TIMEOUT_MS`].
+    /// Another decision follows within [`REQUEST_TIMEOUT_MS`].
     Pending,
     Wait(WaitReason),
 }
@@ -45,6 +47,10 @@ impl Findings {
             ),
             None if self.is_archive_missing && !self.is_head_recent && !self.is_start_confirmed => {
                 (Decision::Wait(WaitReason::Archive), WITNESS_TIMEOUT_MS)
+            }
+            // This delays no payment, because no shard runs without a collator.
+            None if self.is_unwitnessed && !self.are_peers_voting && !self.is_start_confirmed => {
+                (Decision::Wait(WaitReason::Archive), REQUEST_TIMEOUT_MS)
             }
             None if !self.has_silent_witness => (Decision::Resume, 0),
             None if self.is_head_recent && self.are_peers_voting => (Decision::Resume, 0),
@@ -85,9 +91,13 @@ mod tests {
             has_pending_request: true,
             ..recent
         };
+        let unwitnessed = Findings {
+            is_unwitnessed: true,
+            ..distant
+        };
         let running = Findings {
             are_peers_voting: true,
-            ..distant
+            ..unwitnessed
         };
         let stale = Findings {
             later_height: Some(9),
@@ -101,6 +111,7 @@ mod tests {
             (confirmed, 2_000, Decision::Resume),
             (recent, 500, Decision::Resume),
             (distant, 2_500, Decision::Resume),
+            (unwitnessed, 2_500, Decision::Wait(WaitReason::Archive)),
             (running, 0, Decision::Resume),
             (
                 stale,

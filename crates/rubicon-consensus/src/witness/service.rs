@@ -5,10 +5,10 @@ use std::sync::Arc;
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_network::{Channel, Network, Requests};
 use rubicon_runtime::Priority;
-use rubicon_types::{Role, decode, encode};
+use rubicon_types::{NodeId, Role, decode, encode};
 
-use super::message::{Comparison, WitnessReport};
-use crate::{ancestry::read_ancestor, chain::Chain, machine::Event};
+use super::message::{Comparison, WitnessReport, fetch_report};
+use crate::{ancestry::read_ancestor, chain::Chain, epochs::install_epoch_starts, machine::Event};
 
 /// Answers the validators. A request is refused while `create_report` returns `None`.
 pub(super) async fn serve_reports(
@@ -57,16 +57,30 @@ pub(crate) fn start_comparing(chain: &Arc<Chain>) {
         while let Some((origin, payload, responder)) = requests.recv().await {
             if let Some(Role::Archiver { .. } | Role::Indexer { .. }) =
                 chain.node.members.get_role(origin)
-                && let Ok(block) = decode(&payload)
+                && let Ok(block) = decode::<ProvenBlock>(&payload)
             {
+                if block.summary.epoch > chain.epochs.verified.latest_epoch().number() {
+                    (chain.node.runtime)
+                        .spawn("witness_starts", learn_starts(Arc::clone(&chain), origin));
+                }
+                // The witness may know an epoch start without which the conflict does not verify.
+                let head = (chain.get_head().create_checkpoint()).filter(|_| chain.is_halted());
                 let comparison = Comparison {
-                    conflicting: halt_on_conflict(&chain, block).await,
+                    conflicting: (halt_on_conflict(&chain, block).await)
+                        .or_else(|| Some(head?.to_proven_block())),
                     is_synced: chain.is_synced(),
                 };
                 responder.respond(encode(&comparison).into());
             }
         }
     });
+}
+
+/// Fetches the epoch starts of `witness`. If one excludes the head, the process halts.
+async fn learn_starts(chain: Arc<Chain>, witness: NodeId) {
+    if let Some(report) = fetch_report(&chain.node, witness).await {
+        install_epoch_starts(&chain, &report.epoch_starts).await;
+    }
 }
 
 /// If the unverified block `known` proves a fork, halts and returns the block that it conflicts with.

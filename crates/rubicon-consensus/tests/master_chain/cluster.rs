@@ -329,6 +329,21 @@ impl Cluster {
         });
     }
 
+    /// Answers for collator 1 as a witness that knows no later block.
+    pub fn start_stale_witness(&self) -> SimulatedProcess {
+        let process = SimulatedProcess::start(&self.context);
+        let (runtime, id) = (process.runtime(), NodeId(self.get_collator(1) as u16));
+        let network = self.fabric.start_node(&runtime, id);
+        runtime.spawn("stale_witness", async move {
+            let mut requests = network.serve(Channel::WitnessReport);
+            // No epoch start, no block, and `lacks_chain` is false.
+            while let Some((_, _, responder)) = requests.recv().await {
+                responder.respond(vec![0; 6].into());
+            }
+        });
+        process
+    }
+
     /// Simulates a power loss, if the process is running.
     pub fn crash_node(&mut self, node: usize) {
         if let Some(process) = self.processes[node].take() {

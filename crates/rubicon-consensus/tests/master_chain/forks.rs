@@ -20,11 +20,13 @@ async fn create_fork(context: SimulatedContext, age_ms: u64, fork_ms: u64) -> Cl
     }
     cluster.crash_all();
     cluster.observations.lock().allows_conflicts = true;
+    let witness = cluster.start_stale_witness();
     for (node, image) in images.into_iter().enumerate() {
         cluster.disks[node] = image;
         cluster.start_node(node).await;
     }
     cluster.wait_for_progress(5_000).await;
+    witness.kill();
     cluster.sleep_ms(fork_ms).await;
     cluster
 }

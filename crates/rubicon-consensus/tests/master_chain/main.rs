@@ -7,7 +7,7 @@ mod faulty_peers;
 mod finality;
 mod following;
 mod forks;
-mod known_issues;
+mod forks_across_epochs;
 mod migration;
 mod recovery;
 mod revisions;

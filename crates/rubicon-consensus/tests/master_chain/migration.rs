@@ -42,6 +42,7 @@ impl OldChain {
         age_ms: u64,
     ) -> Self {
         let mut cluster = Cluster::new(context, VALIDATOR_COUNT);
+        cluster.start_stale_witness();
         let config = &mut Arc::make_mut(&mut cluster.genesis).config;
         (config.epoch, config.protocol_version) = (0, 1);
         let mut state = MasterState::genesis(&cluster.genesis);

@@ -2,7 +2,7 @@
 
 mod byzantine;
 mod exports;
-mod known_issues;
+mod forks;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 mod paused_readers;

@@ -572,7 +572,10 @@ fn shards_that_resume_together_do_not_refuse_each_other_as_stalled() {
             .chain
             .list_verifiers(SOURCE)
             .into_iter()
-            .for_each(|node| cluster.start_node(node));
+            .for_each(|node| {
+                rubicon_store::confirm_start(&cluster.get_disk(node)).unwrap();
+                cluster.start_node(node);
+            });
         cluster.sleep_ms(10_000).await;
         cluster
             .chain

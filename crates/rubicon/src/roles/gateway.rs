@@ -14,12 +14,15 @@ use crate::checkpoint_file::{load_checkpoint, save_checkpoint};
 
 /// Beside `topology.json`.
 const CHECKPOINT_FILE: &str = "checkpoint.json";
+/// Beside the gateway's configuration.
+const FORK_FILE: &str = "fork_evidence";
 
 pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let mut config: GatewayConfig = (setup.config.gateway.clone().try_into())
         .with_context(|| format!("in {}: gateway", setup.config_path.display()))?;
     let port = setup.create_port_config();
     (config.tls, config.peers) = (port.tls, port.peers);
+    config.fork_file = Some(setup.config_path.with_file_name(FORK_FILE));
     let listener = setup.bind_api_listener()?;
     let gateway = Gateway::new(setup.describe_chain(), config)?;
     let checkpoint_path = setup.config.topology_file.with_file_name(CHECKPOINT_FILE);

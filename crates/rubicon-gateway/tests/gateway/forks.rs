@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! A gateway that has seen conflicting final master blocks.
 
 use rubicon_gateway::GatewayConfig;
 
@@ -10,11 +10,14 @@ use crate::{
     send_raw_request, start_gateway,
 };
 
-/// known-9: a gateway holds the evidence of a fork only in memory.
 #[tokio::test]
-#[should_panic(expected = "a restarted gateway serves a forked chain")]
 async fn gateway_stays_halted_after_a_restart() {
     let (chain_info, collators) = start_collators();
+    let directory = tempfile::tempdir().unwrap();
+    let config = GatewayConfig {
+        fork_file: Some(directory.path().join("fork_evidence")),
+        ..GatewayConfig::default()
+    };
     let fetch_response = async |address, path| {
         send_raw_request(address, &format!("GET {path} HTTP/1.0\r\n\r\n")).await
     };
@@ -23,7 +26,7 @@ async fn gateway_stays_halted_after_a_restart() {
             .await
             .starts_with("HTTP/1.0 200")
     };
-    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let address = start_gateway(&chain_info, config.clone()).await;
     assert!(is_serving(address).await);
     // It is higher than block 1, but earlier.
     let mut state = create_state(5, 0, 0);
@@ -43,7 +46,7 @@ async fn gateway_stays_halted_after_a_restart() {
     .await;
     assert!(!is_serving(address).await);
 
-    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let address = start_gateway(&chain_info, config.clone()).await;
     assert!(
         !is_serving(address).await,
         "a restarted gateway serves a forked chain"

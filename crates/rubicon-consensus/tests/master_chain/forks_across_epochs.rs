@@ -1,0 +1,123 @@
+//! The validators run on in an epoch that another branch has ended.
+
+use std::sync::Arc;
+
+use futures::FutureExt;
+use rubicon_consensus::Witness;
+use rubicon_master::{EpochEnd, FinalMasterBlock, FinalityVerifier, MasterBlock, ProvenBlock};
+use rubicon_network::Channel;
+use rubicon_runtime::{SimulatedContext, simulate};
+use rubicon_types::{ApprovedEpochStart, NodeId, Role, StartReason, encode};
+
+use crate::cluster::{Cluster, derive_key};
+
+const ARCHIVER: NodeId = NodeId(6);
+
+/// Runs every replica. Also returns a verifier and the newest block of a branch on
+/// which a start with `reason` has ended their epoch some seconds ago.
+async fn create_fork(
+    context: SimulatedContext,
+    reason: StartReason,
+) -> (Cluster, FinalityVerifier, ProvenBlock) {
+    let mut cluster = Cluster::with_last_role(context, 4, Role::Archiver { shards: None });
+    for node in 0..ARCHIVER.0.into() {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_for_progress(5_000).await;
+    let (verifier, keys) = (
+        FinalityVerifier::new(&cluster.genesis),
+        [0, 1, 2, 3].map(derive_key),
+    );
+    let (epoch, state) = (verifier.latest_epoch(), cluster.get_chain(0).get_state());
+    let block = MasterBlock {
+        epoch: epoch.number(),
+        height: state.height + 1,
+        parent_hash: state.block_hash,
+        time_ms: state.time_ms + 1,
+        epoch_end: Some(Arc::new(EpochEnd {
+            config: Arc::new(epoch.config.create_successor()),
+            statements: Vec::new(),
+        })),
+        ..MasterBlock::default()
+    };
+    let child = MasterBlock {
+        epoch: block.epoch + 1,
+        height: block.height + 1,
+        parent_hash: block.hash(),
+        time_ms: block.time_ms + 1,
+        ..MasterBlock::default()
+    };
+    let proof = verifier.sign_proof(&keys, 1, block.hash());
+    let mut approved = (FinalMasterBlock { block, proof }.to_epoch_start(epoch)).unwrap();
+    if reason != StartReason::Reconfiguration {
+        let mut start = approved.start;
+        start.reason = reason;
+        let approvals = (0..)
+            .zip(&keys)
+            .map(|(index, key)| start.approve(index, key))
+            .collect();
+        approved = ApprovedEpochStart::new(start, approvals);
+    }
+    verifier.add_epoch_starts(&[approved]).unwrap();
+    let newest = ProvenBlock::new(
+        child.summarize(),
+        verifier.sign_proof(&keys, 1, child.hash()),
+    );
+    cluster.sleep_ms(5_000).await;
+    (cluster, verifier, newest)
+}
+
+/// Restarts each process that asks for it, and checks that all halt, also after another restart.
+async fn check_halt(cluster: &mut Cluster, node_count: usize) {
+    for _ in 0..20 {
+        cluster.sleep_ms(500).await;
+        for node in 0..node_count {
+            let end = cluster.get_chain(node).wait_for_epoch_end().now_or_never();
+            if end.is_some() {
+                cluster.crash_node(node);
+                cluster.start_node(node).await;
+            }
+        }
+    }
+    for node in 0..node_count {
+        for _ in 0..2 {
+            let reason = cluster.get_chain(node).check_readiness().unwrap_err();
+            assert!(reason.contains("the chain has forked"), "{node}: {reason}");
+            cluster.crash_node(node);
+            cluster.start_node(node).await;
+            cluster.sleep_ms(10).await;
+        }
+    }
+}
+
+#[test]
+fn archiver_that_knows_a_later_epoch_halts_the_fork() {
+    for reason in [StartReason::Reconfiguration, StartReason::Migration] {
+        simulate(1, |context| async move {
+            let (mut cluster, verifier, newest) = create_fork(context, reason).await;
+            let network = cluster.fabric.start_node(&cluster.runtime, ARCHIVER);
+            let witness = Witness::start(&cluster.runtime, &network, verifier);
+            witness.record_block(Some(newest));
+            check_halt(&mut cluster, 6).await;
+            assert!(witness.get_fork_evidence().is_some());
+        });
+    }
+}
+
+#[test]
+fn collator_that_knows_a_later_epoch_halts_the_fork() {
+    for reason in [StartReason::Reconfiguration, StartReason::Migration] {
+        simulate(1, |context| async move {
+            let (mut cluster, verifier, _) = create_fork(context, reason).await;
+            cluster.crash_node(5);
+            let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
+            let mut requests = network.serve(Channel::Epoch);
+            cluster.runtime.spawn("intact_collator", async move {
+                while let Some((_, _, responder)) = requests.recv().await {
+                    responder.respond(encode(&verifier.list_epoch_starts()).into());
+                }
+            });
+            check_halt(&mut cluster, 5).await;
+        });
+    }
+}

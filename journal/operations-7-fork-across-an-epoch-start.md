@@ -1,0 +1,18 @@
+# operations-7, operations-10: a fork was not detected across a change of members or an upgrade
+
+**Found by** an independent model that tested the operator's tools.
+
+**How it showed.** A quorum was restored from a backup that preceded an epoch start, and confirmed. The intact archiver, indexer or collator then started, and payments went on settling on the fork.
+With an intact validator after an upgrade, the restored ones nullified view after view without naming the cause.
+
+**Cause.** Running validators asked only each other for epoch starts, so they could not verify a witness's block of the later epoch, and answered that it did not conflict.
+A block that an upgrade's start dropped counted as abandoned by the operators, although an upgrade keeps every final block.
+
+**Fix.** A validator fetches the starts of a witness whose block is of an unknown epoch, and sends every fourth poll for starts to a collator. Only a recovery resolves a fork, so a final block
+that an upgrade drops is evidence. A halted validator answers a comparison with its head, from which the witness derives the evidence.
+
+**Cost.** One request per validator to a collator every 4 s. Release 0.5.0 ignores the evidence against an upgrade.
+
+**Open.** If both branches have started an epoch, the conflict is between two starts, for which the evidence has no format. A member that joined on the original branch cannot connect to the fork.
+
+**Tests.** `archiver_that_knows_a_later_epoch_halts_the_fork` and `collator_that_knows_a_later_epoch_halts_the_fork`.
