@@ -20,7 +20,7 @@ use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{NodeId, Role, decode, encode};
 
-use crate::{chain::Chain, committed::CommittedChain, machine::Event};
+use crate::{chain::Chain, committed::CommittedChain, machine::Event, refresh::has_recent_head};
 pub use record::ClockRecord;
 use rules::{LocalTimes, RunningClocks, Sample, TOLERANCE_US};
 
@@ -289,8 +289,11 @@ impl Clock {
             self.update_gauges();
             self.store_record(&mut stored);
             self.runtime.sleep(CHECK_INTERVAL).await;
-            let slew_us = rules::compute_slew_us(self.read_local_times().wall_clock_us);
-            self.runtime.adjust_clock(slew_us);
+            // The sides of a partition would otherwise follow their wall clocks apart.
+            if has_recent_head(&self.chain) {
+                let slew_us = rules::compute_slew_us(self.read_local_times().wall_clock_us);
+                self.runtime.adjust_clock(slew_us);
+            }
             match self.request_sample(peer).await {
                 Some(sample) if sample.confirms_offset(0) => {
                     peer = self.select_next_peer(peer);

@@ -149,7 +149,8 @@ pub(super) fn choose_start_us(
 }
 
 /// The step that returns a running clock to those of a quorum, if `samples` suffice to choose one.
-/// If the running clocks are split, `wall_clock_us` counts as one more supporter.
+/// If the running clocks are split by no more than opposite slews explain, the later side wins.
+/// Otherwise `wall_clock_us` counts as one more supporter.
 pub(super) fn choose_step_us(
     samples: &[Sample],
     validator_count: usize,
@@ -166,7 +167,12 @@ pub(super) fn choose_step_us(
     };
     // This one is not above every honest clock.
     let max_us = offsets_us[offsets_us.len() - faulty_count - 1];
-    if has_quorum(median_us) {
+    if count_supporters(offsets_us.iter().copied(), median_us) < quorum
+        && max_us >= -TOLERANCE_US
+        && max_us.saturating_sub(median_us) <= 2 * MAX_SLEWED_OFFSET_US
+    {
+        Some(prefer_reference_us(max_us, 0))
+    } else if has_quorum(median_us) {
         Some(median_us)
     } else if has_quorum(max_us) {
         Some(prefer_reference_us(max_us, 0))
@@ -351,6 +357,17 @@ mod tests {
             let samples = create_samples(running_us, proposed_us);
             let step_us = choose_step_us(&samples, 4, 0).unwrap_or(0);
             assert_eq!(step_us, expected, "{samples:?}");
+        }
+    }
+
+    #[test]
+    fn earlier_side_of_a_small_split_steps_forward_whatever_the_wall_clocks_say() {
+        for wall_clock_us in [-2_000_000, 0, 2_000_000] {
+            let steps_us = [2_000_000, -2_000_000].map(|split_us| {
+                let samples = create_samples(&[0, 0, split_us, split_us], &[]);
+                choose_step_us(&samples, 4, wall_clock_us)
+            });
+            assert_eq!(steps_us, [Some(2_000_000), Some(0)]);
         }
     }
 

@@ -236,3 +236,21 @@ fn partial_reboot_continues_a_chain_clock_that_differs_from_the_wall_clocks() {
         });
     }
 }
+
+#[test]
+fn sides_of_a_partition_do_not_follow_their_wall_clocks_apart() {
+    run_scenario(11, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let (early_nodes, late_nodes) = verifiers.split_at(2);
+        step_clocks(cluster, early_nodes, -2_000);
+        step_clocks(cluster, late_nodes, 2_000);
+        cluster.fabric.partition(early_nodes);
+        cluster.sleep_ms(60_000).await;
+        let [early_ms, late_ms] =
+            [0, 2].map(|index| cluster.get_runtime(verifiers[index]).unwrap().now_ms());
+        assert!(early_ms.abs_diff(late_ms) < 30, "{early_ms} and {late_ms}");
+        cluster.fabric.heal();
+        cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
+    });
+}
