@@ -6,9 +6,9 @@
 
 **Cause.** Once it had missed one block of the leader, it dropped all later ones, because none was its head's child.
 
-**Fix.** It verifies any finalization of the leader above its head, and requests the gap from the leader. Still open: it accepts only the leaders that
-follow from its own head, so a collator that is behind at a change of the leader still depends on its provider.
+**Fix.** It verifies any finalization of the leader above its head, and requests the gap from the leader. At first a collator that was behind at a change of the leader
+still depended on its provider, because it accepted only the leaders that follow from its own head. Any other validator's finalization above the head now makes it poll a random validator.
 
-**Cost.** One request per missed block.
+**Cost.** One request per missed block, and at most one more per tick after an early change of the leader.
 
-**Test.** `collator_that_missed_a_block_requests_it_from_the_leader`.
+**Tests.** `collator_that_missed_a_block_requests_it_from_the_leader` and `collator_that_is_behind_catches_up_from_a_later_leader`.

@@ -41,6 +41,13 @@ pub(crate) enum LeaderMessage {
     Finalization(QuorumCertificate),
 }
 
+impl LeaderMessage {
+    /// Decodes `payload` only if it is a [`Self::Finalization`], because a proposal can be large.
+    pub fn decode_finalization(payload: &[u8]) -> Option<QuorumCertificate> {
+        rubicon_types::decode(payload.strip_prefix(&[1])?).ok()
+    }
+}
+
 /// What the leader needs to certify a tick's blocks.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum TickMessage {

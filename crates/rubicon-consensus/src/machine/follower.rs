@@ -11,7 +11,7 @@ use std::{
 use rubicon_master::{FinalMasterBlock, Finality, MasterBlock, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, MonotonicMs, NodeId, decode};
+use rubicon_types::{Hash, MonotonicMs, NodeId, TICK_MS, decode};
 
 use super::{
     catch_up::request_update,
@@ -33,6 +33,8 @@ pub(super) struct Follower {
     verifying_channels: BTreeSet<Channel>,
     /// Until then, or until the update that fills a gap has ended, the provider's later blocks wait.
     gap_deadline_ms: Option<MonotonicMs>,
+    /// Until then, the finalizations of unexpected leaders cause no request.
+    next_poll_ms: MonotonicMs,
 }
 
 impl Follower {
@@ -42,6 +44,7 @@ impl Follower {
             proposals: VecDeque::new(),
             verifying_channels: BTreeSet::new(),
             gap_deadline_ms: None,
+            next_poll_ms: MonotonicMs::ZERO,
         }
     }
 
@@ -65,9 +68,11 @@ impl Follower {
     }
 
     pub fn handle_leader_message(&mut self, context: &mut Context, origin: NodeId, payload: &[u8]) {
-        let sender = context.members.find_validator(origin);
-        if !sender.is_some_and(|sender| context.list_leaders().contains(&sender)) {
+        let Some(sender) = context.members.find_validator(origin) else {
             return;
+        };
+        if !context.list_leaders().contains(&sender) {
+            return self.handle_unexpected_leader(context, payload);
         }
         match decode(payload) {
             Ok(LeaderMessage::Proposal(block)) => {
@@ -82,6 +87,19 @@ impl Follower {
                 }
             }
             Err(error) => context.mute(Channel::Leader, origin, error),
+        }
+    }
+
+    /// The head may be too old to name the leader. The finalization is not verified, so it only causes
+    /// one poll per tick, of any validator.
+    fn handle_unexpected_leader(&mut self, context: &mut Context, payload: &[u8]) {
+        if context.now.monotonic_ms >= self.next_poll_ms
+            && LeaderMessage::decode_finalization(payload)
+                .is_some_and(|finalization| finalization.subject.view() > context.head.view)
+        {
+            self.next_poll_ms = context.now.monotonic_ms + TICK_MS;
+            let peer = context.select_peer(None);
+            request_update(context, peer, UpdatePurpose::Comparison);
         }
     }
 

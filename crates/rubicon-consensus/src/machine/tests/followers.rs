@@ -440,3 +440,28 @@ fn late_response_extends_the_timeout_of_later_renewals() {
     let (retry_ms, _) = fixture.wait_for_subscription();
     assert!(retry_ms - start_ms > 499, "{start_ms} to {retry_ms} ms");
 }
+
+#[test]
+fn collator_that_is_behind_catches_up_from_a_later_leader() {
+    let requests_update = |term| {
+        let mut fixture = Fixture::new(Process::Collator, 4);
+        let (leader, blocks) = (
+            fixture.get_term_leader(term),
+            fixture.create_blocks(2, START_MS),
+        );
+        fixture.take_update_requests();
+        let block = &blocks[1].block;
+        for message in [
+            LeaderMessage::Proposal(Arc::new(block.block.clone())),
+            LeaderMessage::Finalization(Finality::decode(&block.proof).unwrap().finalization),
+        ] {
+            fixture.receive_message(Channel::Leader, leader, &message);
+        }
+        !fixture.take_update_requests().is_empty()
+    };
+    assert!(requests_update(0));
+    assert!(
+        requests_update(2),
+        "a collator that is behind ignores a later leader's final block"
+    );
+}
