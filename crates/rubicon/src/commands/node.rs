@@ -1,11 +1,12 @@
 //! `rubicon collator`, `verifier`, `archiver`, `gateway` and `indexer`.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, sync::Arc};
 
 use rubicon_client::Client;
 use rubicon_ledger::PaymentsApplication;
+use rubicon_master::{FinalityVerifier, MasterState};
 use rubicon_node::{NodeBuilder, NodeSetup, RoleKind};
-use rubicon_types::{Epoch, Hash, Membership};
+use rubicon_types::Hash;
 
 use crate::{
     commands::join::wait_for_admission,
@@ -26,21 +27,21 @@ pub fn run(arguments: Arguments, role: RoleKind) -> anyhow::Result<()> {
         RoleKind::Gateway => builder.launch_service(start_gateway),
         RoleKind::Indexer => builder.launch_service(start_indexer),
         _ => builder
-            .with_membership_fetcher(|url, chain_id, epoch| {
-                Box::pin(fetch_membership(url, chain_id, epoch))
-            })
+            .with_membership_fetcher(|url, chain_id| Box::pin(fetch_membership(url, chain_id)))
             .with_application(PaymentsApplication)
             .launch(),
     }
 }
 
-async fn fetch_membership(url: String, chain_id: Hash, epoch: Epoch) -> Option<Membership> {
+async fn fetch_membership(
+    url: String,
+    chain_id: Hash,
+) -> Option<(Arc<MasterState>, FinalityVerifier)> {
     let client = Client::connect(&url)
         .await
         .ok()?
         .pin_chain(&chain_id)
         .ok()?;
     let state = client.get_state().await.ok()?;
-    let ancestor = client.verifier().finality().get_epoch(epoch.number())?;
-    (ancestor.id == epoch.id).then(|| state.get_membership())
+    Some((state, client.verifier().finality().clone()))
 }
