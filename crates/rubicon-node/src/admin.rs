@@ -1,6 +1,6 @@
 //! The admin HTTP endpoints: `/health`, `/ready`, `/status`, `/metrics` and, on a test chain, `/faults`.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{
@@ -74,7 +74,46 @@ type AdminState = State<Arc<Admin>>;
 
 /// Serves the admin port until the future is dropped.
 pub(crate) async fn serve_admin(admin: Admin) -> anyhow::Result<()> {
-    let address = admin.setup.admin_listen_address;
+    let server = open_admin_port(
+        admin.setup.admin_listen_address,
+        create_router(admin.clone()),
+    )?;
+    let run_upkeep = async {
+        loop {
+            admin.runtime.sleep(METRICS_UPKEEP_INTERVAL).await;
+            admin.metrics.run_upkeep();
+        }
+    };
+    tokio::join!(server, run_upkeep).1
+}
+
+/// Opens the admin port of the process `name`, which waits for its admission. The future serves it.
+pub fn open_waiting_admin_port(
+    address: SocketAddr,
+    name: String,
+    chain_id: Hash,
+) -> anyhow::Result<impl Future<Output = ()>> {
+    const REASON: &str = "the process waits for a change that adds it";
+    let status = NodeStatus {
+        name,
+        chain_id,
+        not_ready_reason: Some(REASON.to_owned()),
+        ..NodeStatus::default()
+    };
+    let router = Router::new()
+        .route("/health", get(async || "ok\n"))
+        .route(
+            "/ready",
+            get((StatusCode::SERVICE_UNAVAILABLE, format!("{REASON}\n"))),
+        )
+        .route("/status", get(Json(status)));
+    open_admin_port(address, router)
+}
+
+fn open_admin_port(
+    address: SocketAddr,
+    router: Router,
+) -> anyhow::Result<impl Future<Output = ()>> {
     let listener = bind_listener(address)
         .with_context(|| format!("admin_listen_address: cannot listen on {address}"))?;
     let acceptor = Acceptor::new(PortConfig {
@@ -83,14 +122,7 @@ pub(crate) async fn serve_admin(admin: Admin) -> anyhow::Result<()> {
         max_buffered_mib: MAX_BUFFERED_MIB,
         ..PortConfig::default()
     })?;
-    let run_upkeep = async {
-        loop {
-            admin.runtime.sleep(METRICS_UPKEEP_INTERVAL).await;
-            admin.metrics.run_upkeep();
-        }
-    };
-    let router = create_router(admin.clone());
-    tokio::join!(acceptor.serve_connections(listener, router), run_upkeep).1
+    Ok(async move { acceptor.serve_connections(listener, router).await })
 }
 
 fn create_router(admin: Admin) -> Router {

@@ -32,8 +32,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let deployment = Deployment::open(&arguments.directory)?;
     // One change admits all of a host's processes. If some are members, the others have left.
     if !(deployment.list_host_nodes(&arguments.name)).is_ok_and(|nodes| !nodes.is_empty()) {
-        for path in deployment.list_host_config_paths(&arguments.name)? {
-            wait_for_admission(&path)?;
+        let paths = deployment.list_host_config_paths(&arguments.name)?;
+        for path in &paths {
+            wait_for_admission(path, &paths)?;
         }
     }
     let should_stop = register_stop_signals()?;

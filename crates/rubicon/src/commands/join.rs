@@ -12,7 +12,7 @@ use anyhow::{Result, bail};
 use futures::{StreamExt, stream};
 use rubicon_client::Client;
 use rubicon_deploy::{Deployment, Host, JoinSpec, NodeConfig};
-use rubicon_node::{MembersFile, read_genesis, read_topology};
+use rubicon_node::{MembersFile, open_waiting_admin_port, read_genesis, read_topology};
 use rubicon_types::{Hash, Membership, PublicKey};
 use tokio::time::{sleep, timeout};
 
@@ -88,8 +88,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 /// If the process with `config_path` is joining and has never run, waits until a final master state
-/// lists it, and writes that state's membership to `members.json`.
-pub fn wait_for_admission(config_path: &Path) -> Result<()> {
+/// lists it, and writes that state's membership to `members.json`. Meanwhile it serves the admin
+/// ports of `waiting_paths`, which include `config_path`.
+pub fn wait_for_admission(config_path: &Path, waiting_paths: &[PathBuf]) -> Result<()> {
     let config = NodeConfig::load(config_path)?;
     let has_data = (config.data_directory.read_dir())
         .is_ok_and(|entries| entries.flatten().any(|entry| entry.path().is_file()));
@@ -104,15 +105,18 @@ pub fn wait_for_admission(config_path: &Path) -> Result<()> {
         return Ok(());
     }
     let key = rubicon_client::read_key_file(&config.key_file)?.public_key();
-    eprintln!("{} waits for a change that adds it", config.name);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .enable_all()
         .build()?;
-    let membership = runtime.block_on(poll_servers(
-        &config.join_api_urls,
-        genesis.compute_chain_id(),
-        key,
-    ));
+    let (chain_id, _context) = (genesis.compute_chain_id(), runtime.enter());
+    for path in waiting_paths {
+        let config = NodeConfig::load(path)?;
+        if let Some(address) = config.admin_listen_address {
+            runtime.spawn(open_waiting_admin_port(address, config.name, chain_id)?);
+        }
+    }
+    eprintln!("{} waits for a change that adds it", config.name);
+    let membership = runtime.block_on(poll_servers(&config.join_api_urls, chain_id, key));
     MembersFile::new(&config.topology_file, &genesis).write_membership(&membership)
 }
 

@@ -21,7 +21,7 @@ pub struct Arguments {
 }
 
 pub fn run(arguments: Arguments, role: RoleKind) -> anyhow::Result<()> {
-    wait_for_admission(&arguments.config)?;
+    wait_for_admission(&arguments.config, std::slice::from_ref(&arguments.config))?;
     let builder = NodeBuilder::new(NodeSetup::load(&arguments.config, role)?);
     match role {
         RoleKind::Gateway => builder.launch_service(start_gateway),

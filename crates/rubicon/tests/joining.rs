@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! A host that has not been admitted yet.
 
 mod common;
 
@@ -15,9 +15,7 @@ use rubicon_types::derive_account_key;
 use rustix::net::{self, AddressFamily, SocketType};
 use tempfile::tempdir;
 
-/// known-25: a joining process opens its admin port only after its admission.
 #[test]
-#[should_panic(expected = "a host that awaits admission fails /health")]
 fn host_that_awaits_admission_is_healthy() {
     let directory = tempdir().unwrap();
     let spec = ChainSpec {
