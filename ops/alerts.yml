@@ -82,6 +82,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} waits for a slice from shard {{ $value }} to shard {{ $labels.shard }}"
+      - alert: RubiconMasterBlockMissing
+        expr: rubicon_missing_master_height > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} waits for master block {{ $value }}, so credits to shard {{ $labels.shard }} wait"
       - alert: RubiconBlockAttemptsFailing
         expr: sum by (instance, outcome, reason) (rate(rubicon_attempts_total{outcome!="produced"}[5m])) > 0.1
         for: 5m

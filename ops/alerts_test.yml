@@ -12,6 +12,8 @@ tests:
       - {series: 'rubicon_shard_block_age_seconds{instance="b",shard="1"}', values: '0.5x200'}
       - {series: 'up{job="rubicon",instance="a"}', values: '0x200'}
       - {series: 'rubicon_shard_lag_blocks{instance="a",shard="0"}', values: '11x200'}
+      - {series: 'rubicon_missing_master_height{instance="a",shard="1"}', values: '7x200'}
+      - {series: 'rubicon_missing_master_height{instance="b",shard="1"}', values: '0x200'}
       - {series: 'rubicon_missing_slice_source_shard{instance="a",shard="1"}', values: '0x200'}
       - {series: 'rubicon_missing_slice_source_shard{instance="a",shard="0"}', values: '-1x200'}
       - {series: 'rubicon_attempts_total{instance="a",outcome="aborted",reason="missing_slice"}', values: '0+10x200'}
@@ -103,6 +105,11 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a, shard: "0"}
             exp_annotations: {summary: "a is 11 blocks behind on shard 0"}
+      - eval_time: 2h
+        alertname: RubiconMasterBlockMissing
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a, shard: "1"}
+            exp_annotations: {summary: "a waits for master block 7, so credits to shard 1 wait"}
       - eval_time: 2h
         alertname: RubiconSliceMissing
         exp_alerts:

@@ -63,12 +63,11 @@ pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
     gauge!("rubicon_master_revision").set(state.revisions.count());
     gauge!("rubicon_master_age_seconds").set(compute_age_s(state.time_ms, now_ms));
     for shard in node.replicas.handles() {
-        let (status, missing) = (
+        let (status, slice) = (
             shard.watch_status().borrow().clone(),
-            shard
-                .get_missing_slice()
-                .and_then(|slice| slice.source_block),
+            shard.get_missing_slice(),
         );
+        let missing = slice.and_then(|slice| slice.source_block);
         let header = &state.shards[shard.shard().index()].header;
         let progress = &header.progress;
         let get_block_time_ms = |height| Some(node.master.get_block(height)?.block.time_ms);
@@ -101,6 +100,11 @@ pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
             (
                 "rubicon_missing_slice_source_shard",
                 missing.map_or(-1.0, |(shard, _)| f64::from(shard.0)),
+            ),
+            (
+                "rubicon_missing_master_height",
+                (slice.filter(|_| missing.is_none()))
+                    .map_or(0.0, |slice| slice.master_height as f64),
             ),
             (
                 "rubicon_missing_slice_source_height",
