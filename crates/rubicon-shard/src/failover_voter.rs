@@ -4,11 +4,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use rubicon_master::{OwnerFault, STALE_MASTER_REF_MS};
-use rubicon_types::{MAX_UNFINALIZED_BLOCKS, NodeId, TICK_MS};
+use rubicon_types::{MAX_UNFINALIZED_BLOCKS, MonotonicMs, NodeId, TICK_MS};
 
 use crate::{
     action::Action,
     context::Context,
+    event::Probe,
     probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS},
     proposal::Proposal,
 };
@@ -17,6 +18,8 @@ use crate::{
 const MAX_FRESH_AGE_MS: u64 = STALE_MASTER_REF_MS - TICK_MS;
 /// Covers the unfinalized blocks, the final one, and abandoned attempts.
 const MAX_FRESH_BLOCKS: usize = 2 * MAX_UNFINALIZED_BLOCKS;
+/// The longest supported round trip. It bounds what an owner gains by delaying its replies.
+const MAX_ROUND_TRIP_MS: u64 = 500;
 
 #[derive(Default)]
 pub(crate) struct FailoverVoter {
@@ -25,6 +28,8 @@ pub(crate) struct FailoverVoter {
     /// The standbys that wait for a vote. The owner is probed only while there are any.
     requesters: BTreeSet<NodeId>,
     prober: Prober,
+    /// The round trip of the last reply if that was too late to prevent a vote, and otherwise 0.
+    timeout_extension_ms: u64,
     /// The (height, `master_ref`) of the last sealed proposals whose `master_ref` was recent on arrival.
     fresh_blocks: VecDeque<(u64, u64)>,
 }
@@ -35,13 +40,20 @@ impl FailoverVoter {
             return;
         }
         if self.fault.replace(fault) != Some(fault) {
-            self.handle_reply();
+            self.end_silence();
         }
         self.requesters.insert(standby);
     }
 
     /// The owner has answered a probe.
-    pub fn handle_reply(&mut self) {
+    pub fn handle_reply(&mut self, now_ms: MonotonicMs, reply: Probe) {
+        let round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
+        let is_late = round_trip_ms >= SILENCE_TIMEOUT_MS.next_multiple_of(PROBE_RETRY_INTERVAL_MS);
+        self.timeout_extension_ms = u64::from(is_late) * round_trip_ms.min(MAX_ROUND_TRIP_MS);
+        self.end_silence();
+    }
+
+    fn end_silence(&mut self) {
         self.prober.silence_ms = 0;
         self.requesters.clear();
     }
@@ -70,7 +82,9 @@ impl FailoverVoter {
         {
             return;
         }
-        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS || self.is_owner_stale(context) {
+        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS + self.timeout_extension_ms
+            || self.is_owner_stale(context)
+        {
             for standby in std::mem::take(&mut self.requesters) {
                 context.push_action(Action::SendFailoverVote(standby, fault));
             }

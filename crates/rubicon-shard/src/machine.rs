@@ -281,7 +281,9 @@ impl<B: BatchSummary> ShardMachine<B> {
             (Role::Standby(standby), true) if self.context.is_owner(origin) => {
                 standby.handle_reply(self.context.now.monotonic_ms, probe)
             }
-            (Role::Verifier(voter), true) if self.context.is_owner(origin) => voter.handle_reply(),
+            (Role::Verifier(voter), true) if self.context.is_owner(origin) => {
+                voter.handle_reply(self.context.now.monotonic_ms, probe)
+            }
             _ => {}
         }
     }

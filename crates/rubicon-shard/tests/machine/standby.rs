@@ -109,6 +109,28 @@ fn verifier_votes_only_after_its_own_probes_go_unanswered() {
 }
 
 #[test]
+fn verifier_extends_its_timeout_by_a_late_reply_up_to_500_ms() {
+    for (round_trip_ms, expected_ms) in [(480, 750), (900, 750), (300, 550)] {
+        let mut replica = Replica::start(VERIFIER);
+        receive_vote_request(&mut replica, FAULT);
+        replica.advance_to(round_trip_ms);
+        receive_reply(&mut replica, 0);
+        replica.advance_to(1_000);
+        receive_vote_request(&mut replica, FAULT);
+        assert!(
+            !replica
+                .advance_to(990 + expected_ms)
+                .contains("SendFailoverVote")
+        );
+        assert!(
+            replica
+                .advance_to(1_000 + expected_ms)
+                .contains("SendFailoverVote")
+        );
+    }
+}
+
+#[test]
 fn verifier_blames_a_stale_master_ref_on_the_owner_only_if_its_proposal_was_stale() {
     for is_proposal_fresh in [true, false] {
         let mut replica = Replica::start(VERIFIER);
