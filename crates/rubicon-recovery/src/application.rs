@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use rubicon_consensus::ClockRecord;
 use rubicon_deploy::NodeConfig;
 use rubicon_engine::Application;
 use rubicon_master::MasterState;
@@ -84,15 +85,20 @@ impl Plan {
     }
 
     /// The new log counts as obsolete until its last record, so a partial copy is never used.
-    async fn replace_store(
+    async fn replace_store<A: Application>(
         &self,
-        application: &impl Application,
+        application: &A,
         runtime: &Runtime,
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
         state: &Arc<MasterState>,
         shards: ShardSet,
     ) -> Result<()> {
+        let mut clock_record = None;
+        if let Ok(old) = DataDirectory::<A>::open(&config.data_directory, &self.deployment.genesis)
+        {
+            clock_record = ClockRecord::read_last(&old.store, &old.records).await;
+        }
         let disk = FileDisk::open(&config.data_directory)?;
         rubicon_store::retire_files(&disk, runtime.read_wall_clock_us() / 1000)?;
         // The retired files may hold unarchived ancestors of the parent that the proposer lacked.
@@ -109,6 +115,9 @@ impl Plan {
         rubicon_consensus::append_epoch_starts(&store, starts, self.previous.number());
         store.sync().await?;
         Assembly::write(&branch, state, &store, shards, self.read_archived_height()?).await?;
+        if let Some(record) = clock_record {
+            record.append_to(&store);
+        }
         store.mark_complete().await?;
         rubicon_consensus::append_epoch_starts(&store, starts, self.start.config.epoch);
         Ok(store.close().await?)
