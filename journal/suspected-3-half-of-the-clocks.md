@@ -10,6 +10,7 @@ virtual machines of four moved the other validators back.
 
 **Fix.** A start that depends on proposals needs a quorum within 1 s of the result, and a query waits for slow validators until it has one. A running clock steps
 back by over 1 s only with a quorum, in which the local wall clock counts, so the frozen half steps forward. A Byzantine validator is one wrong clock.
+A recovery used to drop the clock record with the store, and now copies it.
 
 **Cost.** If all validators restart while one of four is down and another has a wrong clock, the chain waits for the correction. A validator that set its clock with a wrong
 quorum just before the others were corrected does not count either, until they run. Five rows of `start_needs_an_honest_running_clock_or_a_quorum` expected a start without
@@ -21,4 +22,4 @@ Those five rows cannot start by themselves: `[x, x, x + D]` with one validator d
 **No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it, unless [another process kept running](core-3-running-clocks-ignored.md). The responses are
 then those of a shorter stop with right clocks, which must resume. The later correction looks like a wrong step, which chain time must not follow.
 
-**Tests.** `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.
+**Tests.** `recovery_continues_the_chain_clock_of_the_same_boot`, `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.

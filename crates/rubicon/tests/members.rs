@@ -3,14 +3,18 @@
 mod common;
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, BufRead, BufReader},
     path::Path,
     process::{Child, Stdio},
     sync::mpsc::{self, TryRecvError},
     thread,
 };
 
-use common::{Devnet, create_address, create_command, parse_json, run_command, wait_until};
+use common::{
+    Devnet, create_address, create_command, create_local_options, parse_json, run_command,
+    wait_until,
+};
 use rubicon_deploy::{AdminClient, ChainSpec, Deployment, LocalCluster, PortReservations};
 use rubicon_types::derive_account_key;
 use rustix::process::Signal;
@@ -450,4 +454,42 @@ fn archive_alone_recovers_a_chain_whose_only_validator_was_replaced() {
     truncated["epoch_starts"].as_array_mut().unwrap().pop();
     fs::write(directory.join("checkpoint"), truncated.to_string()).unwrap();
     devnet.run_failing_client("status --checkpoint checkpoint", "do not end with epoch 3");
+}
+
+#[test]
+fn host_that_awaits_admission_is_healthy() {
+    let directory = TempDir::new().unwrap();
+    let spec = ChainSpec {
+        opening_balances: [(derive_account_key(1, 0).address(), 1)].into(),
+        ..ChainSpec::for_test_chain(1, 1, 1)
+    };
+    let _cluster = LocalCluster::create(&spec, directory.path(), create_local_options()).unwrap();
+    let (first_port, _ports) = PortReservations::reserve_range(12).unwrap();
+    let output = run_command(
+        directory.path(),
+        &format!("join . --name new --collators 1 --address 127.0.0.1 --first-port {first_port}"),
+    );
+    let request_path = directory
+        .path()
+        .join(output.split_whitespace().last().unwrap());
+    let request = parse_json(&fs::read_to_string(request_path).unwrap());
+    let url = format!(
+        "http://{}/health",
+        request["processes"][0]["admin_address"].as_str().unwrap()
+    );
+
+    let mut host = create_command(directory.path(), "host . --name new")
+        .stderr(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(host.stderr.take().unwrap()).lines();
+    let first_line = lines.next();
+    let response = ureq::get(url).config().proxy(None).build().call();
+    host.kill().unwrap();
+    host.wait().unwrap();
+    assert!(first_line.unwrap().unwrap().contains("waits for a change"));
+    assert!(
+        response.is_ok(),
+        "a host that awaits admission fails /health: {response:?}"
+    );
 }
