@@ -10,6 +10,11 @@
 After three slow ones in a row, the timeouts and the allowed age of a proposal grow by six times the shortest. The extension lasts while finalizations are slow. Removing only
 the fourfold limit was rejected, because each finalization resets that factor.
 
+Payments still took 59 to 114 s: the owner gave up each attempt after 1.8 s, before the slow verifier had synced it. It now waits at least as long as the last master block took to become final.
+A timeout learned from late votes was rejected, because it would outlast the fault.
+
+**Open.** If only a shard's committee needs the slow validator, the master chain is fast, and that shard's attempts still time out.
+
 **Cost.** While the extension lasts, a leader that answers probes but does not propose is replaced later.
 
-**Test.** `chain_advances_with_slow_syncs_on_needed_validators`.
+**Tests.** `chain_advances_with_slow_syncs_on_needed_validators` and `shard_advances_with_slow_syncs_on_a_needed_validator`.

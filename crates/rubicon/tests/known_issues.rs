@@ -3,14 +3,12 @@
 mod common;
 
 use std::{
-    fs,
     io::{BufRead, BufReader, Write},
     net::{SocketAddr, TcpStream},
-    process::Stdio,
 };
 
-use common::{TIMEOUT, create_command, create_local_options, parse_json, run_command};
-use rubicon_deploy::{ChainSpec, LocalCluster, PortReservations};
+use common::{TIMEOUT, create_local_options};
+use rubicon_deploy::{ChainSpec, LocalCluster};
 use rubicon_types::derive_account_key;
 use rustix::net::{self, AddressFamily, SocketType};
 use tempfile::tempdir;

@@ -45,6 +45,9 @@ pub(crate) struct Owner<B> {
     /// The attempts that have timed out since the master chain reached `master_height`.
     timeout_count: u32,
     master_height: u64,
+    /// How long the master block at `master_height` took to become final. Slow syncs delay a
+    /// certificate by less than that.
+    master_delay_ms: u64,
 }
 
 impl<B: BatchSummary> Owner<B> {
@@ -59,6 +62,7 @@ impl<B: BatchSummary> Owner<B> {
             aborted_tick_ms: 0,
             timeout_count: 0,
             master_height: 0,
+            master_delay_ms: 0,
         }
     }
 
@@ -67,15 +71,20 @@ impl<B: BatchSummary> Owner<B> {
         self.attempts
             .iter_mut()
             .for_each(|attempt| attempt.advance(context));
-        if std::mem::replace(&mut self.master_height, context.master.height)
-            != context.master.height
-        {
+        let previous_height = std::mem::replace(&mut self.master_height, context.master.height);
+        if previous_height != context.master.height {
             self.timeout_count = 0;
+            // The age of the term's first master state may include a stop of the chain.
+            if previous_height > 0 {
+                self.master_delay_ms = context.now.chain_ms.saturating_sub(context.master.time_ms);
+            }
         }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
                 self.certified_tick_ms = last.proposal.chain_time_ms;
-            } else if poll_certificate_timeout(context, last.proposal.chain_time_ms) {
+            } else if poll_certificate_timeout(context, last.proposal.chain_time_ms)
+                && context.poll_chain_time(last.proposal.chain_time_ms + self.master_delay_ms)
+            {
                 self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
                 self.timeout_count += 1;
             }

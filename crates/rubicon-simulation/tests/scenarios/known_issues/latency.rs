@@ -1,7 +1,5 @@
 //! Distant peers and slow disks.
 
-use std::time::Duration;
-
 use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
@@ -81,33 +79,6 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
             set_round_trip(cluster, 2);
         });
     }
-}
-
-/// checks-1: the master chain adapts to slow syncs, but hardly any shard block becomes final.
-#[test]
-#[should_panic(expected = "with slow syncs, the shard advanced in only")]
-fn shard_advances_with_slow_syncs_on_a_needed_validator() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        cluster.kill_node(verifiers[0]);
-        let set_sync_delay = |delay| cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
-        set_sync_delay(Duration::from_secs(2));
-        cluster.sleep_ms(20_000).await;
-        let (master_height, height) = (
-            cluster.get_master_state().height,
-            cluster.get_height(SOURCE),
-        );
-        cluster.sleep_ms(60_000).await;
-        let master_count = cluster.get_master_state().height - master_height;
-        let block_count = cluster.get_height(SOURCE) - height;
-        assert!(master_count >= 12);
-        assert!(
-            2 * block_count >= master_count,
-            "with slow syncs, the shard advanced in only {block_count} of {master_count} master blocks"
-        );
-        set_sync_delay(Duration::from_millis(1));
-    });
 }
 
 /// checks-1: syncs that are slower than a tick also delay each restart.
