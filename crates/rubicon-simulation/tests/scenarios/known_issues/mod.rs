@@ -1,6 +1,7 @@
 //! Expected failures for the README's known issues.
 
 mod byzantine;
+mod clocks;
 mod congestion;
 mod latency;
 mod overload;
