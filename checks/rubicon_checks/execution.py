@@ -11,6 +11,7 @@ from .payments import (
     encode_keys,
     get_invalid_reason,
     get_signatures,
+    is_curve_point,
     list_transfers,
 )
 
@@ -132,13 +133,14 @@ def collect_fees(
 
 
 def apply_transfer(
-    address: str, account: Account, transfer: Json, reserve: int
+    address: str, account: Account, transfer: Json, reserve: int, version: int
 ) -> tuple[str, list[Emission]]:
     """A forwarding account keeps a balance of `reserve`."""
     amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
-    account.exists = True
-    if is_credit and account.is_closed:
+    can_open = account.exists or version < 4 or is_curve_point(address)
+    if is_credit and (account.is_closed or not can_open):
         return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
+    account.exists = True
     rule = account.forwarding if is_credit and transfer["hops"] < MAX_HOPS else None
     share = amount * rule["share_basis_points"] // 10_000 if rule else 0
     share = max(0, min(share, account.balance + amount - reserve))

@@ -1,4 +1,4 @@
-"""Further traffic shapes. They use gRPC or the rules of protocol versions 2 and 3."""
+"""Further traffic shapes. They use gRPC or the rules of protocol versions 2 to 4."""
 
 import time
 from collections.abc import Callable
@@ -7,7 +7,7 @@ from itertools import pairwise
 
 from .execution import get_fee_pool
 from .grpc_client import GrpcClient
-from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet, decode_address
+from .payments import MAX_AMOUNT, UNSAFE_ADDRESSES, Json, Wallet, decode_address, encode_address
 from .record import FINAL_STATUSES, get_time_ms
 from .traffic import Shapes, SharedState, require_constant_fee, transfer_to
 
@@ -123,6 +123,11 @@ class ExtendedShapes(Shapes):
         self.settle_action(burst)
         closing = self.sign_payment({"close": True}, "settled", self.random.choice(wallets[:-1]))
         self.wait_for_results([self.sign_payment(burst, "settled bounced"), closing])
+
+    def run_random_addresses(self) -> None:
+        """About half are no curve point, so their credits bounce from protocol version 4 on."""
+        action = transfer_to(*((encode_address(self.random.randbytes(32)), 1) for _ in range(3)))
+        self.wait_for_result(self.sign_payment(action, "settled bounced"))
 
     @require_constant_fee
     def run_extreme_amounts(self) -> None:
@@ -277,4 +282,5 @@ EXTENDED_CLIENT_COUNTS: dict[Callable[[ExtendedShapes], None], int] = {
     ExtendedShapes.run_moving_hot_account: 2,
     ExtendedShapes.run_forwarding_into_closed: 2,
     ExtendedShapes.run_extreme_amounts: 1,
+    ExtendedShapes.run_random_addresses: 1,
 }

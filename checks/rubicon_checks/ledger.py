@@ -283,7 +283,7 @@ class Ledger:
                 amount = int(emissions[0][1]["amount"])
             else:
                 reserve = self.config["fee"] if version >= 3 else 0
-                outcome, emissions = apply_transfer(address, account, transfer, reserve)
+                outcome, emissions = apply_transfer(address, account, transfer, reserve, version)
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
         is_equal = (outcome, emissions) == (message["outcome"], actual)

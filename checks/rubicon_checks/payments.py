@@ -41,6 +41,14 @@ def decode_address(address: str) -> bytes:
     return (bits >> 4).to_bytes(32)
 
 
+@cache
+def is_curve_point(address: str) -> bool:
+    """Whether x^2 = (y^2 - 1) / (d y^2 + 1) has a solution, for the y of `address` (RFC 8032)."""
+    prime, y = 2**255 - 19, int.from_bytes(decode_address(address), "little") % 2**255
+    d = -121665 * pow(121666, -1, prime)
+    return pow((y * y - 1) * (d * y * y + 1), (prime - 1) // 2, prime) != prime - 1
+
+
 def get_shard(address: str, shard_count: int) -> int:
     return int.from_bytes(decode_address(address)[:4], "little") % shard_count
 
