@@ -26,4 +26,4 @@
 - Slow syncs showed [checks-1](checks-1-open.md).
 - Upgrades from versions 2 and 3 with full blocks pass.
 - `paused_readers.rs` stops reading 60 `Submit` streams on a real collator. It did not freeze 0.5.0, so it is no proof of the fix for api-1.
-- A rolling upgrade from 0.5.0 under load and faults, with 19,110 payments, showed only checks-4.
+- A rolling upgrade from 0.5.0 under load and faults, with 19,110 payments, showed only checks-4. After that fix, a second one had no violation.

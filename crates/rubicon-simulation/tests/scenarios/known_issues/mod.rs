@@ -2,6 +2,7 @@
 
 mod byzantine;
 mod clocks;
+mod committees;
 mod congestion;
 mod latency;
 mod overload;
