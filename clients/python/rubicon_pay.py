@@ -45,6 +45,8 @@ PREPARED_LIFETIME_S = 3600
 # Far more than one client can prepare while the chain reports one time.
 MAX_PREPARED_EXPIRIES = 4096
 DEFAULT_MAX_FEE_FACTOR = 2
+# The test version of release 0.5.0, which has the rules of version 3.
+V3_TEST_VERSION = 1_000_000
 # Bech32m in Python costs more than the signature.
 ADDRESS_CACHE_SIZE = 1024
 NO_RESPONSE_MESSAGE = "no response has arrived"
@@ -478,7 +480,8 @@ class _SequenceAllocator:
         if has_version_3 and max_fee is None:
             fee_count = len(action) if isinstance(action, Sequence) else 1
             max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
-        nonce = secrets.randbits(64) if state.get("protocol_version", 2) >= 4 else None
+        version = state.get("protocol_version", 2)
+        nonce = secrets.randbits(64) if version >= 4 and version != V3_TEST_VERSION else None
         # Before version 4, only this random part separates equal payments of two processes.
         expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
         payment = Payment(

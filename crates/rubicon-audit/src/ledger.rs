@@ -130,7 +130,7 @@ impl Ledger {
 
     /// Selects the rules of the next block.
     pub fn start_block(&mut self, protocol_version: u32) {
-        self.protocol_version = protocol_version;
+        self.protocol_version = rubicon_types::get_rules_version(protocol_version);
         self.opening_amount = 0;
         if self.protocol_version >= 2 && self.count_accounts() >= self.free_account_count {
             let doubling_count = (self.count_accounts() - self.free_account_count)

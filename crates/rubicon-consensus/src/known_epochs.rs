@@ -2,7 +2,7 @@
 
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{
-    ApprovedEpochStart, BaseConfig, Genesis, PROTOCOL_VERSION, StartReason, TEST_PROTOCOL_VERSION,
+    ApprovedEpochStart, BaseConfig, Genesis, PROTOCOL_VERSION, StartReason, is_test_version,
 };
 use tokio::sync::{Notify, watch};
 
@@ -53,7 +53,7 @@ impl KnownEpochs {
 
     pub fn supports_version(&self, protocol_version: u32) -> bool {
         protocol_version <= PROTOCOL_VERSION
-            || (protocol_version == TEST_PROTOCOL_VERSION && self.supports_test_version)
+            || (is_test_version(protocol_version) && self.supports_test_version)
     }
 
     /// Returns whether this program can run the started epoch with `config`. If not, sets `upgrade_reason`.

@@ -99,7 +99,7 @@ impl Payments {
     /// The executor of the epoch with `config`.
     pub fn new(config: &EpochConfig) -> Self {
         Self {
-            protocol_version: config.protocol_version,
+            protocol_version: rubicon_types::get_rules_version(config.protocol_version),
             fee: config.fee,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
             execution_rounds: config.execution_rounds,

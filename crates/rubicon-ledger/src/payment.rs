@@ -204,7 +204,7 @@ impl SignedPayment {
     /// Whether a block of `protocol_version` may contain the payment.
     #[inline]
     pub fn is_supported_in(&self, protocol_version: u32) -> bool {
-        let unsupported_flags = match protocol_version {
+        let unsupported_flags = match rubicon_types::get_rules_version(protocol_version) {
             ..3 => HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
             3 => HAS_NONCE,
             _ => 0,

@@ -84,7 +84,7 @@ impl BaseConfig {
 
     /// Whether the rules of protocol version 4 apply.
     pub fn has_v4_rules(&self) -> bool {
-        self.protocol_version >= 4
+        crate::get_rules_version(self.protocol_version) >= 4
     }
 
     /// The shards of which collator `index` is the preferred owner or a standby.

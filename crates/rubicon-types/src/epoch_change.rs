@@ -36,6 +36,13 @@ pub(crate) fn check_successor(
             next.protocol_version, previous.protocol_version
         ));
     }
+    if previous.has_v4_rules() && !next.has_v4_rules() {
+        return fail(format!(
+            "protocol_version is {}, which has the rules of version 3; the test version is {}",
+            next.protocol_version,
+            crate::TEST_PROTOCOL_VERSION
+        ));
+    }
     if next.shards.len() != previous.shards.len() {
         return fail(format!(
             "shards has {} entries; expected {}",

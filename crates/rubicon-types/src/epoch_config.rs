@@ -14,7 +14,24 @@ pub const PROTOCOL_VERSION: u32 = 4;
 pub const RECONFIGURABLE_VERSION: u32 = 3;
 
 /// A version with the rules of [`PROTOCOL_VERSION`], with which a test chain rehearses an upgrade.
-pub const TEST_PROTOCOL_VERSION: u32 = 1_000_000;
+pub const TEST_PROTOCOL_VERSION: u32 = 1_000_004;
+
+/// The test version of release 0.5.0, which has the rules of version 3.
+const V3_TEST_PROTOCOL_VERSION: u32 = 1_000_000;
+
+/// Whether only a test chain may have `protocol_version`.
+pub fn is_test_version(protocol_version: u32) -> bool {
+    [V3_TEST_PROTOCOL_VERSION, TEST_PROTOCOL_VERSION].contains(&protocol_version)
+}
+
+/// The version whose rules apply in `protocol_version`.
+pub fn get_rules_version(protocol_version: u32) -> u32 {
+    match protocol_version {
+        V3_TEST_PROTOCOL_VERSION => 3,
+        TEST_PROTOCOL_VERSION => PROTOCOL_VERSION,
+        version => version,
+    }
+}
 
 /// The signature scheme of shard votes and certificates.
 #[derive(
@@ -140,7 +157,7 @@ impl EpochConfig {
 
     /// Whether the rules that protocol version 4 introduced apply.
     pub fn has_v4_rules(&self) -> bool {
-        self.protocol_version >= 4
+        get_rules_version(self.protocol_version) >= 4
     }
 
     /// The number of shards.
@@ -156,7 +173,7 @@ impl EpochConfig {
             0 => 1..=1,
             _ => 2..=PROTOCOL_VERSION,
         };
-        let is_test_version = self.epoch > 1 && self.protocol_version == TEST_PROTOCOL_VERSION;
+        let is_test_version = self.epoch > 1 && is_test_version(self.protocol_version);
         if !versions.contains(&self.protocol_version) && !is_test_version {
             return fail(format!(
                 "epoch {} has protocol_version {}; this program supports {} to {}",

@@ -52,7 +52,7 @@ pub use epoch::{
 pub use epoch_change::compute_max_turnover;
 pub use epoch_config::{
     ConfigError, EpochConfig, PROTOCOL_VERSION, RECONFIGURABLE_VERSION, ShardAssignment,
-    TEST_PROTOCOL_VERSION, ValidatorKeys, VoteScheme,
+    TEST_PROTOCOL_VERSION, ValidatorKeys, VoteScheme, get_rules_version, is_test_version,
 };
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;

@@ -72,7 +72,8 @@ impl Limits {
             (
                 "max_external_bytes",
                 self.max_external_bytes,
-                PLAIN_PAYMENT_BYTES + u64::from(protocol_version >= 4) * NONCE_BYTES,
+                PLAIN_PAYMENT_BYTES
+                    + u64::from(crate::get_rules_version(protocol_version) >= 4) * NONCE_BYTES,
             ),
             (
                 "max_block_work",

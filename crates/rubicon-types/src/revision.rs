@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Approval, BaseConfig, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MemberProcess,
-    MoneyConfig, PROTOCOL_VERSION, SecretKey, TEST_PROTOCOL_VERSION, approval::ApprovalSubject,
-    compute_quorum, epoch_change,
+    MoneyConfig, PROTOCOL_VERSION, SecretKey, approval::ApprovalSubject, compute_quorum,
+    epoch_change, is_test_version,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
@@ -204,7 +204,8 @@ impl ConfigChange {
     /// epoch still follows the current one to its end.
     fn create_checkable_config(&self) -> EpochConfig {
         EpochConfig {
-            protocol_version: self.next.protocol_version.min(PROTOCOL_VERSION),
+            protocol_version: crate::get_rules_version(self.next.protocol_version)
+                .min(PROTOCOL_VERSION),
             ..self.next.clone()
         }
     }
@@ -396,9 +397,10 @@ impl SignedConfigChange {
                 issuer.genesis_supply
             )));
         }
-        if self.change.next.protocol_version == TEST_PROTOCOL_VERSION && !genesis.is_test_chain {
+        let version = self.change.next.protocol_version;
+        if is_test_version(version) && !genesis.is_test_chain {
             return Err(ConfigError(format!(
-                "protocol_version {TEST_PROTOCOL_VERSION} is only for test chains"
+                "protocol_version {version} is only for test chains"
             )));
         }
         (self

@@ -212,7 +212,7 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
     }
     run_under_load(&devnet, || {
         devnet.run_failing_client(
-            "reconfigure --deployment chain --protocol-version 1000000 --sync-timeout-s 1",
+            "reconfigure --deployment chain --protocol-version 1000004 --sync-timeout-s 1",
             "epoch 2 has not started",
         );
         devnet.run_client("reconfigure --deployment chain --cancel-pending");
@@ -360,10 +360,10 @@ fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
     let url = deployment.get_gateway_url().unwrap();
     let output = run_command(
         directory,
-        &format!("reconfigure --protocol-version 1000000 --sync-timeout-s 60 --api {url}"),
+        &format!("reconfigure --protocol-version 1000004 --sync-timeout-s 60 --api {url}"),
     );
     assert!(
-        output.contains("protocol_version: 4 -> 1000000"),
+        output.contains("protocol_version: 4 -> 1000004"),
         "{output}"
     );
     let mut failure = None;

@@ -196,7 +196,7 @@ fn only_one_of_a_change_and_its_withdrawal_is_reported_as_included() {
     let devnet = Devnet::start(directory.path(), "--shards 1 --validators 1");
     let url = devnet.deployment.get_gateway_url().unwrap();
     let commands = [
-        ("change", "--protocol-version 1000000"),
+        ("change", "--protocol-version 1000004"),
         ("withdrawal", "--fee 1"),
     ]
     .map(|(name, flags)| {

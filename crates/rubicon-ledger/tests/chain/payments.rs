@@ -308,3 +308,16 @@ fn credit_to_an_address_that_is_no_public_key_bounces_from_version_4() {
         assert_eq!(get_balance(0), Some(OPENING_BALANCE - debit));
     }
 }
+
+#[test]
+fn test_version_of_release_0_5_0_keeps_the_rules_of_version_3() {
+    for (protocol_version, expected) in [(1_000_000, 3), (rubicon_types::TEST_PROTOCOL_VERSION, 4)]
+    {
+        let config = rubicon_types::EpochConfig {
+            protocol_version,
+            ..rubicon_types::EpochConfig::new(1)
+        };
+        assert_eq!(Payments::new(&config).protocol_version, expected);
+        assert_eq!(config.has_v4_rules(), expected == 4);
+    }
+}

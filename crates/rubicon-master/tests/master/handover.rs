@@ -151,7 +151,7 @@ fn run_change(
 
 #[test]
 fn unsafe_changes_are_refused_with_the_reason() {
-    let cases: [(Edit, &str); 10] = [
+    let cases: [(Edit, &str); 11] = [
         (
             |config| {
                 replace_validator(config);
@@ -188,6 +188,10 @@ fn unsafe_changes_are_refused_with_the_reason() {
         ),
         (|config| config.shards.truncate(1), "shards has 1 entries"),
         (|config| config.protocol_version = 2, "expected at least 4"),
+        (
+            |config| config.protocol_version = 1_000_000,
+            "the rules of version 3",
+        ),
         (|config| config.epoch = 5, "next.epoch is 5"),
     ];
     let chain = start_chain();
