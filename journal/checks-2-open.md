@@ -2,8 +2,8 @@
 
 **Found by** holding the simulation's random seeds to 5 s.
 
-**Symptom.** With a validator and a shard's owner both silent, the shard resumed 5.2 to 8.5 s after a restart. A standby with an empty disk took up to 10 s.
+**Symptom.** With a validator and a shard's owner both silent, the shard resumed 5.2 to 8.5 s after a restart.
 
-**Cause.** The restarted validators wait 2.5 s for the silent one, and only then does the owner's deadline start. A snapshot download awaits each silent provider in turn.
+**Cause.** The restarted validators wait 2.5 s for the silent one, and only then does the owner's deadline start. A like wait in snapshot downloads is [fixed](checks-2-silent-snapshot-providers.md).
 
-**Tests,** expected to fail: `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`, `wiped_standby_replaces_a_silent_owner_within_five_seconds`.
+**Test,** expected to fail: `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`.

@@ -10,4 +10,4 @@
 **Exports.** A collator gives each gateway 64 exports, and the gateway's own fair shares begin at `max_exports`, which is 256. One client can therefore hold all that the collators of a shard allow.
 A fix needs the client's identity at the collator too.
 
-**Test.** `absence_in_a_filled_bucket_is_proved_during_a_flood`, expected to fail.
+**Tests,** expected to fail: `absence_in_a_filled_bucket_is_proved_during_a_flood` and `exports_of_one_client_leave_room_for_another`.

@@ -3,7 +3,7 @@
 use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment, verify_trace};
 use rubicon_types::{Hash, Limits, v1};
 
-use crate::harness::{Chain, EXECUTOR, create_transfers, seal};
+use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, seal};
 
 /// Whether the trace of a block in `epoch` verifies after the amount of its credit is altered.
 fn accepts_altered_credit(epoch: u32) -> bool {
@@ -90,5 +90,21 @@ fn account_that_version_1_left_at_the_last_sequence_can_pay() {
         chain.run_tick()[0].outcomes[..],
         [u8::from(Outcome::Executed)],
         "an account with next_sequence 2^64 - 1 cannot pay"
+    );
+}
+
+/// suspected-8: only protocol version 4 bounces such a credit.
+#[test]
+#[should_panic(expected = "money is stranded at an address that is no public key")]
+fn credit_to_an_address_that_is_no_public_key_bounces_in_version_3() {
+    let is_no_key = |index: &_| rubicon_ledger::check_public_key(&get_address(*index)).is_err();
+    let recipient = (1000..).find(is_no_key).unwrap();
+    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+    chain.set_epoch(2);
+    chain.submit(0, create_transfers([(recipient, 5)]));
+    chain.drain();
+    assert!(
+        chain.get_account(recipient).is_none(),
+        "money is stranded at an address that is no public key"
     );
 }

@@ -208,9 +208,13 @@ proptest! {
 
 #[test]
 fn every_forwarder_into_a_backlog_is_throttled() {
+    check_forwarders_are_throttled(2_560);
+}
+
+pub fn check_forwarders_are_throttled(forwarder_count: usize) {
     let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
     let target = create_address(0);
-    let forwarders = Vec::from_iter((1..=2_560).map(create_address));
+    let forwarders = Vec::from_iter((1..=forwarder_count).map(create_address));
     let mut chain = Chain::start(1);
     let mut congestion = Congestion::new(&chain.state);
     for accounts in forwarders.chunks(Progress::MAX_LISTED) {
@@ -234,7 +238,10 @@ fn every_forwarder_into_a_backlog_is_throttled() {
         admitted_count == 0,
         "{admitted_count} forwarders into the backlog are not throttled"
     );
-    assert_eq!(congestion.check_destination(&create_address(9_999)), Ok(()));
+    assert_eq!(
+        congestion.check_destination(&create_address(usize::MAX)),
+        Ok(())
+    );
     chain.run_ticks(1, |_, _| true);
     congestion.apply_state(&chain.state);
     assert_eq!(congestion.check_destination(&forwarders[0]), Ok(()));

@@ -59,3 +59,10 @@ fn tick_vote_counts_after_the_same_validator_votes_for_the_child() {
         "a block with a quorum of tick votes is not certified"
     );
 }
+
+/// engine-4: an owner remembers 131,072 forwarders beyond the 2,048 of the master state.
+#[test]
+#[should_panic(expected = "forwarders into the backlog are not throttled")]
+fn any_number_of_forwarders_is_throttled() {
+    crate::congestion::check_forwarders_are_throttled(134_400);
+}

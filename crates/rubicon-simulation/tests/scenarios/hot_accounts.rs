@@ -89,7 +89,11 @@ fn payment_to_a_draining_hot_account_does_not_stop_its_shard() {
 
 #[test]
 fn removing_a_forwarding_rule_lifts_the_throttle() {
-    run_scenario(1, create_slow_account_parameters(), async |cluster| {
+    check_rule_removal_lifts_the_throttle(create_slow_account_parameters());
+}
+
+pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
+    run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let key = &cluster.chain.accounts[SOURCE.index()][2];
         let (forwarder, target) = (key.address(), cluster.chain.get_address(DESTINATION, 1));
