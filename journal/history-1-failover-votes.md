@@ -10,6 +10,6 @@
 
 **Cost.** A distant owner that fails is replaced up to 500 ms later.
 
-**Open.** A verifier probes only on request, so the first request after its start still gets an early vote.
+**Open.** A verifier probes only on request, so the first request after its start still gets an early vote. `first_failover_request_waits_for_a_distant_owner` is expected to fail.
 
 **Test.** `verifier_extends_its_timeout_by_a_late_reply_up_to_500_ms`.

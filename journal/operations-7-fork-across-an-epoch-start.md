@@ -13,6 +13,6 @@ that an upgrade drops is evidence. A halted validator answers a comparison with 
 
 **Cost.** One request per validator to a collator every 4 s. Release 0.5.0 ignores the evidence against an upgrade.
 
-**Open.** If both branches have started an epoch, the conflict is between two starts, for which the evidence has no format. A member that joined on the original branch cannot connect to the fork.
+**Open.** If both branches have started an epoch, the conflict is between two starts, for which the evidence has no format (`archiver_halts_a_fork_that_has_started_its_own_epoch` is expected to fail). A member that joined on the original branch cannot connect to the fork.
 
 **Tests.** `archiver_that_knows_a_later_epoch_halts_the_fork` and `collator_that_knows_a_later_epoch_halts_the_fork`.

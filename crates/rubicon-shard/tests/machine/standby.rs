@@ -151,3 +151,20 @@ fn verifier_blames_a_stale_master_ref_on_the_owner_only_if_its_proposal_was_stal
         assert_eq!(actions.contains("SendFailoverVote"), !is_proposal_fresh);
     }
 }
+
+/// Expected failures for the README's known issues.
+mod known_issues {
+    use super::*;
+
+    /// history-1: a verifier learns the round trip to the owner only from a standby's first request.
+    #[test]
+    #[should_panic(expected = "a verifier votes before its first probe can be answered")]
+    fn first_failover_request_waits_for_a_distant_owner() {
+        let mut replica = Replica::start(VERIFIER);
+        receive_vote_request(&mut replica, FAULT);
+        assert!(
+            !replica.advance_to(480).contains("SendFailoverVote"),
+            "a verifier votes before its first probe can be answered"
+        );
+    }
+}

@@ -254,3 +254,20 @@ fn sides_of_a_partition_do_not_follow_their_wall_clocks_apart() {
         cluster.wait_for_blocks(2, RESUME_TIMEOUT_MS).await;
     });
 }
+
+#[test]
+fn rebooted_validators_remember_the_lead_of_collators_that_stop_answering() {
+    run_scenario(12, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let validators = cluster.chain.list_verifiers(SOURCE);
+        let mut collators = cluster.chain.list_nodes();
+        collators.retain(|id| !validators.contains(id));
+        cluster.start_fault(&validators, Fault::PowerLoss, 30_000);
+        cluster.sleep_ms(1_000).await;
+        step_clocks(cluster, &validators, -25_000);
+        cluster.sleep_ms(33_000).await;
+        cluster.inject_fault(&collators, Fault::Pause, 6_000).await;
+        step_clocks(cluster, &validators, 25_000);
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+    });
+}
