@@ -1,15 +1,21 @@
 //! The `min_next_sequence` with which an external was submitted, for its copies on other sessions.
 //!
 //! A bound is not signed, so a copy without it would skip the predecessors that its stream still resends.
+//! A copy can also arrive before its original, so it waits if its sender has just sent ordered externals.
 
 use foldhash::HashMap;
-use rubicon_types::{Hash, MonotonicMs};
+use rubicon_types::{Address, Hash, MonotonicMs};
 
 use super::candidate::{Candidate, SessionId};
 
 /// How long a bound applies after it was last stated. It outlasts its session, because the stream may
 /// be reconnecting, and ends because its predecessor may have been given up.
 const BOUND_LIFETIME_MS: u64 = 60_000;
+/// How long after a sender's last ordered external another session's external without a bound waits
+/// for a gap to be filled. It is half of a payment's default lifetime.
+const ORDERED_SENDER_WAIT_MS: u64 = 15_000;
+/// Further senders are not recorded.
+const MAX_ORDERED_SENDER_COUNT: usize = 7 << 13;
 /// A table of 2^18 buckets holds this many entries, in 8 MiB.
 const MAX_BOUND_COUNT: usize = 7 << 15;
 
@@ -24,6 +30,9 @@ struct Bound {
 pub(super) struct SequenceBounds {
     bounds: HashMap<u64, Bound>,
     next_sweep_ms: MonotonicMs,
+    /// The session and arrival time of each sender's last external that could skip no number.
+    ordered_senders: HashMap<Address, (SessionId, MonotonicMs)>,
+    next_sender_sweep_ms: MonotonicMs,
 }
 
 fn get_key(id: &Hash) -> u64 {
@@ -92,6 +101,37 @@ impl SequenceBounds {
             .filter(|bound| bound.session != candidate.submission.session)
             .filter(|bound| now_ms < bound.expires_at_ms)
             .map_or(0, |bound| bound.min_next_sequence)
+    }
+
+    /// Records the sender of `candidate`, whose signature is valid, if its bound excludes any gap.
+    #[inline]
+    pub fn record_sender<X>(&mut self, candidate: &Candidate<X>) {
+        let (summary, now_ms) = (&candidate.summary, candidate.arrived_ms);
+        if !summary.allows_gaps || candidate.min_next_sequence < summary.sequence.max(1) {
+            return;
+        }
+        if now_ms >= self.next_sender_sweep_ms {
+            self.next_sender_sweep_ms = now_ms + ORDERED_SENDER_WAIT_MS;
+            (self.ordered_senders).retain(|_, (_, at_ms)| now_ms < *at_ms + ORDERED_SENDER_WAIT_MS);
+        }
+        if self.ordered_senders.len() < MAX_ORDERED_SENDER_COUNT
+            || self.ordered_senders.contains_key(&summary.sender)
+        {
+            (self.ordered_senders).insert(summary.sender, (candidate.submission.session, now_ms));
+        }
+    }
+
+    /// The time from which the wait of `candidate` for a gap counts. It is its arrival, unless it may
+    /// be a copy from an ordered stream that is cut off.
+    #[inline]
+    pub fn get_wait_start_ms<X>(&self, candidate: &Candidate<X>) -> MonotonicMs {
+        let (summary, arrived_ms) = (&candidate.summary, candidate.arrived_ms);
+        (self.ordered_senders.get(&summary.sender))
+            .filter(|(session, _)| *session != candidate.submission.session)
+            .filter(|_| summary.allows_gaps && candidate.min_next_sequence == 0)
+            .map_or(arrived_ms, |(_, ordered_ms)| {
+                arrived_ms.max(arrived_ms.min(*ordered_ms) + ORDERED_SENDER_WAIT_MS)
+            })
     }
 
     /// Whether `candidate` may skip the sequence numbers from `next_sequence` to its own.

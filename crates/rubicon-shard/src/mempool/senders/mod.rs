@@ -153,6 +153,7 @@ impl<X> Senders<X> {
             ..
         } = candidate.summary;
         let totals = &mut self.totals;
+        totals.bounds.record_sender(&candidate);
         let vacant = match totals.pending.entry(id) {
             Entry::Vacant(vacant) if totals.held_bytes < 2 * MAX_THROTTLED_BYTES => vacant,
             Entry::Occupied(pending) if totals.copy_count < MAX_COPIES => {
@@ -184,6 +185,7 @@ impl<X> Senders<X> {
         sender.pending_count += 1;
         let has_gap = sequence > sender.next_sequence;
         let skips_gap = candidate.is_gap_wait_over
+            && totals.bounds.get_wait_start_ms(&candidate) == candidate.arrived_ms
             && totals
                 .bounds
                 .may_skip_from(&candidate, sender.next_sequence)
@@ -304,8 +306,13 @@ impl<X> Senders<X> {
         {
             if candidate.summary.sequence > sender.next_sequence {
                 let gap = (address, sender.next_sequence)..(address, candidate.summary.sequence);
-                if candidate.arrived_ms >= self.barrier_ms {
-                    let waiting = self.gaps.entry(candidate.arrived_ms).or_default();
+                let may_skip = totals.bounds.may_skip_from(candidate, sender.next_sequence);
+                let wait_start_ms = match may_skip {
+                    true => totals.bounds.get_wait_start_ms(candidate),
+                    false => candidate.arrived_ms,
+                };
+                if wait_start_ms >= self.barrier_ms {
+                    let waiting = self.gaps.entry(wait_start_ms).or_default();
                     if waiting.last() != Some(&address) {
                         waiting.push(address);
                     }
@@ -314,7 +321,7 @@ impl<X> Senders<X> {
                 if self.expected.range(gap).next().is_some() {
                     break;
                 }
-                if !totals.bounds.may_skip_from(candidate, sender.next_sequence) {
+                if !may_skip {
                     sender.reject_held(0, Rejection::SequenceGap, totals);
                     continue;
                 }

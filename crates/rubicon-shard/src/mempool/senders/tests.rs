@@ -102,6 +102,35 @@ fn external_with_gaps_skips_no_number_below_its_minimum() {
 }
 
 #[test]
+fn copy_that_arrives_before_its_original_waits_for_the_ordered_stream() {
+    let create_ordered = |sequence| Candidate {
+        min_next_sequence: sequence,
+        ..create_external(sequence)
+    };
+    for (session, is_stream_resumed, expected) in [
+        (0, false, [vec![4], vec![]]),
+        (7, true, [vec![], vec![2, 3, 4]]),
+        (7, false, [vec![], vec![4]]),
+    ] {
+        let mut senders = Senders::new(100);
+        (0..2).for_each(|sequence| add_external(&mut senders, create_ordered(sequence)));
+        assert_eq!(take_sequences(&mut senders), [0, 1]);
+        let copy = Candidate {
+            is_gap_wait_over: true,
+            ..create_candidate(1, 4, session, 0)
+        };
+        add_external(&mut senders, copy);
+        senders.release_gaps(MonotonicMs::from_origin(14_000));
+        let early_sequences = take_sequences(&mut senders);
+        if is_stream_resumed {
+            (2..4).for_each(|sequence| add_external(&mut senders, create_ordered(sequence)));
+        }
+        senders.release_gaps(MonotonicMs::from_origin(16_000));
+        assert_eq!([early_sequences, take_sequences(&mut senders)], expected);
+    }
+}
+
+#[test]
 fn gap_stays_open_past_the_barrier_while_a_predecessor_is_expected() {
     let mut senders = Senders::new(100);
     for sequence in [2, 4, 6, 8] {
