@@ -1,47 +1,17 @@
 //! A root of trust that is newer than the genesis.
 
-use rubicon_types::{ApprovedEpochStart, Hash};
-use serde::{Deserialize, Serialize};
+pub use rubicon_types::Checkpoint;
 
 use crate::{
     ClaimedBlock, Client, ClientError, Code, ProofError, Verifier, evidence::check_condition,
 };
 
-const FORMAT_VERSION: u32 = 1;
-
-/// The epochs of a chain up to one that its holder trusts. Its JSON form is the checkpoint file.
-///
-/// A quorum of replaced validators can sign other epochs than the real ones. A verifier that has a
-/// checkpoint refuses those, and every block that is past the end of its epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Checkpoint {
-    /// 1.
-    pub format_version: u32,
-    /// The hash of the genesis.
-    pub chain_id: Hash,
-    /// The number of the last epoch.
-    pub epoch: u32,
-    /// The id of that epoch. It commits to all earlier ones, so comparing it compares two checkpoints.
-    pub epoch_id: Hash,
-    /// The start of each epoch after the first, oldest first.
-    pub epoch_starts: Vec<ApprovedEpochStart>,
-}
+const FORMAT_VERSION: u32 = Checkpoint::FORMAT_VERSION;
 
 impl Verifier {
     /// The epochs that this verifier knows.
     pub fn create_checkpoint(&self) -> Checkpoint {
-        let latest = self.finality().latest_epoch();
-        let mut epoch_starts = self.finality().list_epoch_starts();
-        // Another thread may have added a start meanwhile.
-        epoch_starts.retain(|approved| approved.start.config.epoch <= latest.number());
-        Checkpoint {
-            format_version: FORMAT_VERSION,
-            chain_id: self.chain_id,
-            epoch: latest.number(),
-            epoch_id: latest.id,
-            epoch_starts,
-        }
+        self.finality().create_checkpoint()
     }
 
     /// Whether so many of the validators that finalized the verified `block` have been replaced that

@@ -11,8 +11,8 @@ use std::{
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    ApprovedEpochStart, DecodeError, Epoch, EpochError, EpochStart, Genesis, Hash, SecretKey,
-    StartReason, compute_quorum, decode, encode,
+    ApprovedEpochStart, Checkpoint, DecodeError, Epoch, EpochError, EpochStart, Genesis, Hash,
+    SecretKey, StartReason, compute_quorum, decode, encode,
 };
 
 use crate::{
@@ -208,6 +208,21 @@ impl FinalityVerifier {
     /// The start of every known epoch after the first, oldest first.
     pub fn list_epoch_starts(&self) -> Vec<ApprovedEpochStart> {
         self.iter_starts().cloned().collect()
+    }
+
+    /// The known epochs, in the format of a file.
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let latest = self.latest_epoch();
+        let mut epoch_starts = self.list_epoch_starts();
+        // Another thread may have added a start meanwhile.
+        epoch_starts.retain(|approved| approved.start.config.epoch <= latest.number());
+        Checkpoint {
+            format_version: Checkpoint::FORMAT_VERSION,
+            chain_id: self.0.epoch.id,
+            epoch: latest.number(),
+            epoch_id: latest.id,
+            epoch_starts,
+        }
     }
 
     /// The start of each known epoch above `epoch`, oldest first.

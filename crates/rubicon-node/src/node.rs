@@ -14,7 +14,7 @@ use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Confirmation, Disk, Location, RecordKey, Store, StoreConfig};
-use rubicon_types::{Genesis, Role, SecretKey, TICK_MS, VoteScheme};
+use rubicon_types::{ApprovedEpochStart, Genesis, Role, SecretKey, TICK_MS, VoteScheme};
 
 /// What a [`Node`] runs on.
 pub struct NodeParts {
@@ -30,6 +30,8 @@ pub struct NodeParts {
     pub genesis: Arc<Genesis>,
     /// The collator's or validator's key.
     pub signing_key: SecretKey,
+    /// The epoch starts that a node with an empty log begins with, so that retired keys cannot mislead it.
+    pub trusted_starts: Vec<ApprovedEpochStart>,
     /// Provides the opening states that this machine has.
     pub load_genesis_state: GenesisStateLoader,
     /// Runs a block's slots in parallel.
@@ -79,8 +81,14 @@ impl<A: Application> Node<A> {
         let role = topology
             .get_role(network.local_id())
             .context("this process is not a member of the chain")?;
-        let (store, records) =
-            open_store(&runtime, parts.disk.clone(), &genesis, parts.store_config).await?;
+        let (store, records) = open_store(
+            &runtime,
+            parts.disk.clone(),
+            &genesis,
+            parts.store_config,
+            &parts.trusted_starts,
+        )
+        .await?;
         if !topology.list_archivers().is_empty() {
             // Nothing may be pruned before an archiver's first acknowledgement.
             store.retain_segments(0);
@@ -242,6 +250,7 @@ async fn open_store(
     disk: Arc<dyn Disk>,
     genesis: &Genesis,
     config: StoreConfig,
+    trusted_starts: &[ApprovedEpochStart],
 ) -> Result<(Store, Vec<(RecordKey, Location)>)> {
     let chain_id = genesis.compute_chain_id();
     let config = StoreConfig {
@@ -249,12 +258,27 @@ async fn open_store(
         ..config
     };
     let open = || Store::open(runtime.clone(), disk.clone(), chain_id, config.clone());
-    let (store, records) = open()?;
+    let (store, mut records) = open()?;
     ensure!(
         disk.open_file(APPROVAL_MARKER_FILE).is_err(),
         "this validator has approved a recovery or an upgrade, so new blocks would be dropped; run `rubicon recover apply` or `rubicon upgrade apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
     );
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+    if records.is_empty() && !trusted_starts.is_empty() {
+        if let Err(error) = epochs.finality.add_epoch_starts(trusted_starts) {
+            tracing::warn!(%error, "an epoch start of the checkpoint is refused");
+        }
+        let (starts, epoch) = (
+            epochs.finality.list_epoch_starts(),
+            epochs.finality.latest_epoch(),
+        );
+        records.push(rubicon_consensus::append_epoch_starts(
+            &store,
+            &starts,
+            epoch.number(),
+        ));
+        store.sync().await?;
+    }
     let epoch = epochs.finality.latest_epoch();
     if epoch.config.vote_scheme == VoteScheme::Bls && !genesis.is_test_chain {
         Committees::verify_possession(&epoch.config.to_unrevised_config())?;

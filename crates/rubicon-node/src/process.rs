@@ -16,9 +16,10 @@ use rubicon_store::{FileDisk, StoreConfig};
 use crate::{
     Node, NodeParts, NodeSetup, RoleKind,
     admin::Admin,
+    checkpoint_file::{read_checkpoint_starts, save_checkpoint},
     lifecycle::{self, Service},
     membership_refresh::{MembershipFetcher, refresh_membership},
-    telemetry,
+    save_changes, telemetry,
     warm_up::warm_up,
 };
 
@@ -71,6 +72,7 @@ impl NodeSetup {
             },
             genesis: Arc::new(genesis.clone()),
             signing_key: self.validator_key.as_ref().unwrap_or(&self.key).clone(),
+            trusted_starts: read_checkpoint_starts(&self.get_checkpoint_path()),
             load_genesis_state: config.create_genesis_loader(),
             inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
             recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
@@ -98,6 +100,15 @@ pub(crate) async fn start_node(
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;
     node.is_warming_up.store(true, Ordering::Relaxed);
     tokio::spawn(warm_up(runtime.clone(), node.clone(), config.role));
+    let (finality, path) = (node.master.finality().clone(), setup.get_checkpoint_path());
+    let save = move |_: &_| save_checkpoint(&finality, &path);
+    // A process that restarts may know epochs that the file lacks.
+    let mut topologies = node.network.watch_topology();
+    topologies.mark_changed();
+    runtime.spawn(
+        "checkpoint_file",
+        save_changes(runtime.clone(), topologies, save),
+    );
     if let Some(fetch) = fetch_membership {
         let urls = config.join_api_urls.clone();
         tokio::spawn(refresh_membership(

@@ -14,7 +14,7 @@ use rubicon_node::{Node, NodeParts};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::{Runtime, SimulatedContext, SimulatedCpu, SimulatedProcess};
 use rubicon_store::{MemoryDisk, StoreConfig};
-use rubicon_types::{Hash, Membership, NodeId, ShardId};
+use rubicon_types::{ApprovedEpochStart, Hash, Membership, NodeId, ShardId};
 use tracing::subscriber::DefaultGuard;
 
 use crate::events::EventCounter;
@@ -44,6 +44,8 @@ pub(crate) struct Machine {
     pub(crate) has_fault: bool,
     /// The members that the node last knew. Like `members.json`, it survives the loss of the disk.
     pub(crate) membership: Option<Membership>,
+    /// Like `checkpoint.json`, but only a scenario writes it, so that the others cover a host without one.
+    pub(crate) trusted_starts: Vec<ApprovedEpochStart>,
 
     pub(crate) supports_test_version: bool,
 }
@@ -187,7 +189,9 @@ impl Cluster {
             self.chain.opening_snapshots.clone(),
         );
         let cache_sizes = &self.chain.parameters.inbound_caches_bytes;
+        let trusted_starts = self.lock_machine(id).trusted_starts.clone();
         let parts = NodeParts {
+            trusted_starts,
             runtime: runtime.clone(),
             network,
             disk: Arc::new(self.get_disk(id)),
@@ -389,6 +393,7 @@ fn create_machine(runtime: &Runtime) -> Machine {
         has_failing_disk: false,
         has_fault: false,
         membership: None,
+        trusted_starts: Vec::new(),
 
         supports_test_version: true,
     }

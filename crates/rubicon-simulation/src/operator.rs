@@ -17,6 +17,12 @@ impl Cluster {
         self.lock_machine(id).supports_test_version = is_supported;
     }
 
+    /// Saves the epochs that the running node `id` knows where a loss of its disk does not reach them.
+    pub fn save_checkpoint(&self, id: NodeId) {
+        let node = self.get_node(id).expect("the node is running");
+        self.lock_machine(id).trusted_starts = node.master.finality().list_epoch_starts();
+    }
+
     pub(crate) async fn operate_machines(self) {
         let mut started_nodes = self.chain.list_nodes();
         loop {

@@ -11,6 +11,7 @@ mod base_config;
 pub mod batch_hash;
 mod block_size;
 mod bounce;
+mod checkpoint;
 mod encoding;
 mod epoch;
 mod epoch_change;
@@ -45,6 +46,7 @@ pub use approval::{Approval, compute_quorum};
 pub use base_config::BaseConfig;
 pub use block_size::SizeBounds;
 pub use bounce::{Bounce, BounceList, BounceProof};
+pub use checkpoint::Checkpoint;
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use epoch::{
     ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,

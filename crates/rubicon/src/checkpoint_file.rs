@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
-use rubicon_client::{Checkpoint, Verifier};
+use rubicon_client::Verifier;
 use rubicon_deploy::files;
 
 /// The epochs that the user trusts.
@@ -33,14 +33,4 @@ pub fn load_checkpoint(verifier: &Verifier, path: &Path) -> Result<()> {
         true => trust_file(verifier, path),
         false => Ok(()),
     }
-}
-
-/// Writes the epochs of `verifier` to `path`, unless it has them or the members have never changed.
-pub fn save_checkpoint(verifier: &Verifier, path: &Path) -> Result<()> {
-    let finality = verifier.finality();
-    let is_current = |stored: Checkpoint| stored.epoch >= finality.latest_epoch().number();
-    if finality.find_end_time_ms(0).is_none() || files::read_json(path).is_ok_and(is_current) {
-        return Ok(());
-    }
-    files::write_json(path, &verifier.create_checkpoint())
 }

@@ -10,7 +10,7 @@ use rubicon_types::{Address, Currency, Hash, SecretKey};
 use crate::spreadsheet::parse_amount;
 use crate::{
     chain_pins::ChainPin,
-    checkpoint_file::{CheckpointArguments, load_checkpoint, save_checkpoint},
+    checkpoint_file::{CheckpointArguments, load_checkpoint},
     output::print_warning,
     state_directory::StateDirectory,
 };
@@ -46,7 +46,9 @@ impl ApiArguments {
         );
         (path.iter()).try_for_each(|path| load_checkpoint(&verifier, path))?;
         let result = runtime.block_on(command(client));
-        if let Some(Err(error)) = path.map(|path| save_checkpoint(&verifier, &path)) {
+        if let Some(Err(error)) =
+            path.map(|path| rubicon_node::save_checkpoint(verifier.finality(), &path))
+        {
             print_warning(format_args!("cannot save the chain's epochs: {error:#}"));
         }
         result

@@ -15,7 +15,7 @@ pub fn create_verifier() -> FinalityVerifier {
 }
 
 /// Extends `prefix` by one block for each gap.
-fn extend_chain(prefix: &[ProvenBlock], gaps_ms: &[u64]) -> Vec<ProvenBlock> {
+pub fn extend_chain(prefix: &[ProvenBlock], gaps_ms: &[u64]) -> Vec<ProvenBlock> {
     let genesis = create_genesis(1, 1, VoteScheme::Ed25519);
     let (verifier, keys) = (FinalityVerifier::new(&genesis), [create_validator_key(0)]);
     let mut state = (prefix.last().and_then(|block| block.state.clone()))

@@ -5,8 +5,22 @@ use rubicon_types::{ShardId, TICK_MS, VoteScheme};
 
 use crate::{
     fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key},
-    forks::{create_fork, create_verifier, recover_with_times},
+    forks::{create_fork, create_verifier, extend_chain, recover_with_times},
 };
+
+/// plans-4: a state has the time of the block after an outage, but not that of the block before it.
+#[test]
+#[should_panic(expected = "an abandoned block verifies as final")]
+fn fork_during_an_outage_below_the_known_ancestors_fails_verification() {
+    let ([original, abandoned], verifier) = (create_fork(45_000), create_verifier());
+    let kept = extend_chain(&original, &[200_000, 600]);
+    recover_with_times(&verifier, &kept[40..]);
+    assert!(kept.iter().all(|block| block.is_valid(&verifier)));
+    assert!(
+        !abandoned[30].is_valid(&verifier),
+        "an abandoned block verifies as final"
+    );
+}
 
 /// suspected-4: an epoch start has only samples of the kept branch, which a fork that ran at the same time can fit between.
 #[test]

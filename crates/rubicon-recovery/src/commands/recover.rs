@@ -149,6 +149,7 @@ async fn run_step(
         Step::Resume(proposal) => {
             let plan = propose_plan(application, runtime, deployment, &proposal, None).await?;
             approve_plan(application, &plan, &proposal.review, &plan.read_keys(&[])?).await?;
+            plan.list_approved_starts()?;
             (apply_plan(application, runtime, &plan).await).with_context(|| {
                 format!(
                     "the plan is approved; finish it with `rubicon recover apply --plan {}`, because another `resume` starts a further epoch",

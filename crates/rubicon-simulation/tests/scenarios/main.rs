@@ -23,6 +23,7 @@ mod recent_results;
 mod reconfiguration;
 mod resources;
 mod restores;
+mod retired_keys;
 mod seeds;
 mod silent_providers;
 mod slow_links;

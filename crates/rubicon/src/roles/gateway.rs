@@ -10,10 +10,8 @@ use rubicon_runtime::Runtime;
 use rubicon_types::{Membership, Topology};
 use tokio::sync::watch;
 
-use crate::checkpoint_file::{load_checkpoint, save_checkpoint};
+use crate::checkpoint_file::load_checkpoint;
 
-/// Beside `topology.json`.
-const CHECKPOINT_FILE: &str = "checkpoint.json";
 /// Beside the gateway's configuration.
 const FORK_FILE: &str = "fork_evidence";
 
@@ -25,7 +23,7 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     config.fork_file = Some(setup.config_path.with_file_name(FORK_FILE));
     let listener = setup.bind_api_listener()?;
     let gateway = Gateway::new(setup.describe_chain(), config)?;
-    let checkpoint_path = setup.config.topology_file.with_file_name(CHECKPOINT_FILE);
+    let checkpoint_path = setup.get_checkpoint_path();
     load_checkpoint(gateway.client().verifier(), &checkpoint_path)?;
     let (api, ready_gateway) = (gateway.acceptor().clone(), gateway.clone());
     let members_file = setup.create_members_file();
@@ -35,7 +33,7 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         if let Some(membership) = topology.get_membership() {
             members_file.write_membership(membership)?;
         }
-        save_checkpoint(&verifier, &checkpoint_path)
+        rubicon_node::save_checkpoint(verifier.finality(), &checkpoint_path)
     };
     let (topology, topologies) = watch::channel(Arc::new(setup.topology.clone()));
     runtime.spawn(

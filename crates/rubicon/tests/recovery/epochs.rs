@@ -175,3 +175,28 @@ fn damaged_members_file_stops_a_recovery() {
         chain.assert_refusal(&format!("recover {step}"), "members.json is damaged");
     }
 }
+
+#[test]
+fn wiped_replica_begins_with_the_epochs_that_its_host_has_saved() {
+    let (chain, payer, payee) = start_chain(33);
+    chain.run_client("reconfigure --deployment . --collators 0=1,0");
+    chain.supervisor().stop_all().unwrap();
+    let path = chain.get_path("checkpoint.json");
+    fs::remove_file(&path).ok();
+    let replicas = chain.list_all_replicas();
+    chain.start_nodes(&replicas);
+    wait_until("a replica saves the checkpoint", || path.exists());
+    chain.supervisor().stop_all().unwrap();
+
+    let collator = &chain.list_nodes(RoleKind::Collator)[..1];
+    chain.wipe_disks(collator);
+    chain.start_nodes(collator);
+    let address = &chain.deployment().topology.nodes[collator[0].index()].admin_address;
+    wait_until("the collator knows epoch 2 without a peer", || {
+        let response = ureq::get(format!("http://{address}/metrics")).call();
+        let text = response.and_then(|mut response| response.body_mut().read_to_string());
+        text.is_ok_and(|text| text.contains("\nrubicon_master_epoch 2\n"))
+    });
+    chain.start_all();
+    chain.settle_payment(payer, payee, 20);
+}

@@ -10,6 +10,7 @@ use crate::{
     chain::{Account, Chain, wait_until},
     common::create_command,
     epochs::recover_twice,
+    resends::{drop_current_branch, sign_payment, submit_payment},
     sources::approve_plan_without_history,
 };
 
@@ -132,5 +133,23 @@ fn process_that_misses_a_plan_keeps_its_unarchived_blocks() {
         entries.len(),
         3,
         "history that the absent processes held is lost"
+    );
+}
+
+/// suspected-5: no block holds a superseded payment, so it looks like one that is signed after the recovery.
+#[test]
+#[should_panic(expected = "a superseded payment executed after a recovery")]
+fn superseded_payment_does_not_run_in_place_of_a_dropped_one() {
+    let (chain, payer, payee) = start_chain(34);
+    chain.back_up_disks(&chain.list_all_replicas());
+    sign_payment(&chain, "superseded", [payer, payee], 70, 1);
+    chain.settle_payment(payer, payee, 5000);
+    assert_eq!(submit_payment(&chain, "superseded"), "superseded");
+    drop_current_branch(&chain, payer, payee);
+    let status = submit_payment(&chain, "superseded");
+    drop(chain);
+    assert!(
+        status != "settled",
+        "a superseded payment executed after a recovery"
     );
 }

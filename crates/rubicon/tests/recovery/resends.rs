@@ -12,7 +12,13 @@ use crate::{
     known_issues::start_chain,
 };
 
-fn sign_payment(chain: &Chain, name: &str, [from, to]: [Account; 2], amount: u64, sequence: u64) {
+pub fn sign_payment(
+    chain: &Chain,
+    name: &str,
+    [from, to]: [Account; 2],
+    amount: u64,
+    sequence: u64,
+) {
     let expires_at_ms = get_unix_time_ms() + 3_600_000;
     let payment = chain.run_client(&format!(
         "sign --from accounts/{}.key --to {} --amount {amount} --sequence {sequence} --expires-at-ms {expires_at_ms}",
@@ -22,7 +28,7 @@ fn sign_payment(chain: &Chain, name: &str, [from, to]: [Account; 2], amount: u64
 }
 
 /// Returns the status, or the reason of a refusal.
-fn submit_payment(chain: &Chain, name: &str) -> String {
+pub fn submit_payment(chain: &Chain, name: &str) -> String {
     let result = parse_json(&chain.run_client(&format!("submit {name} --timeout-s 120 --json")));
     let field = if result["status"] == "refused" {
         "reason"
@@ -33,7 +39,7 @@ fn submit_payment(chain: &Chain, name: &str) -> String {
 }
 
 /// Forks the chain from its backup, and recovers onto the fork.
-fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
+pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
     let replicas = chain.list_all_replicas();
     chain.supervisor().stop_all().unwrap();
     let validator = chain.list_nodes(RoleKind::Verifier)[0];

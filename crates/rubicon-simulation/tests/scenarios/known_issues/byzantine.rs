@@ -1,14 +1,12 @@
 //! Hostile members and clients.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
 use futures::future::join_all;
 use rubicon_client::proto::PaymentStatus;
-use rubicon_network::{Channel, simulated::DeliveryKind};
-use rubicon_simulation::{ChainParameters, Fault, MemberChange, run_scenario};
-use rubicon_types::{
-    ApprovedEpochStart, EpochStart, Hash, NodeId, ShardId, StartReason, TICK_MS, decode, encode,
-};
+use rubicon_network::Channel;
+use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_types::{NodeId, ShardId, TICK_MS};
 
 use super::poll_until;
 use crate::{
@@ -16,56 +14,11 @@ use crate::{
     admission::get_admission,
     create_tiny_parameters,
     downloads::{Providers, pay_during_download},
-    epochs::{change_epoch, isolate_collator},
+    epochs::isolate_collator,
     get_header,
     mock_collator::MockCollator,
-    sync::wait_until_ready,
     wait_for_answer,
 };
-
-/// known-12: a replica with an empty log trusts the validators of the genesis. The simulation's
-/// check of each node's epochs fails once the replica enters the forged one.
-#[test]
-#[should_panic(expected = "all nodes have the same epochs: EpochError { epoch: 2")]
-fn wiped_replica_refuses_an_epoch_start_of_retired_keys() {
-    run_scenario(1, create_tiny_parameters(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let first_epoch = cluster.chain.genesis.first_epoch();
-        let start = EpochStart {
-            previous_id: first_epoch.id,
-            reason: StartReason::Recovery,
-            config: Arc::new(first_epoch.config.create_successor()),
-            parent_height: 1,
-            parent_hash: Hash::of(b"forged parent"),
-            dropped_blocks: Vec::new(),
-        };
-        let approvals = (0..)
-            .zip(cluster.chain.list_verifiers(SOURCE))
-            .map(|(index, id)| start.approve(index, &cluster.chain.get_signing_key(id)))
-            .collect();
-        let forged_response = encode(&vec![ApprovedEpochStart::new(start, approvals)]);
-        for index in 0..4 {
-            change_epoch(cluster, &[MemberChange::ReplaceValidator(index)]).await;
-        }
-        let collator = cluster.chain.list_collators(SOURCE)[1];
-        // The first peer that responds is the faulty one.
-        let mut forged_response = Some(forged_response);
-        cluster
-            .inject_fault(&[collator], Fault::WipeDisk, 100)
-            .await;
-        cluster.set_filter(move |delivery| {
-            let is_epoch_response = (delivery.recipient, delivery.channel, delivery.kind)
-                == (collator, Channel::Epoch, DeliveryKind::Response)
-                && decode::<Vec<ApprovedEpochStart>>(&delivery.payload).is_ok();
-            Some(
-                forged_response
-                    .take_if(|_| is_epoch_response)
-                    .map_or(delivery.payload, Into::into),
-            )
-        });
-        wait_until_ready(cluster, collator, 30_000).await;
-    });
-}
 
 /// known-21: long absence proofs are built one at a time, and each waits at most 2 s.
 #[test]

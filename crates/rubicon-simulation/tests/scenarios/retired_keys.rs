@@ -1,0 +1,52 @@
+//! Peers that hold the keys of validators that have left.
+
+use std::sync::Arc;
+
+use rubicon_network::{Channel, simulated::DeliveryKind};
+use rubicon_simulation::{Fault, MemberChange, run_scenario};
+use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, StartReason, decode, encode};
+
+use crate::{SOURCE, create_tiny_parameters, epochs::change_epoch, sync::wait_until_ready};
+
+/// The simulation's check of each node's epochs fails if the replica enters the forged one.
+#[test]
+fn wiped_replica_refuses_an_epoch_start_of_retired_keys() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let first_epoch = cluster.chain.genesis.first_epoch();
+        let start = EpochStart {
+            previous_id: first_epoch.id,
+            reason: StartReason::Recovery,
+            config: Arc::new(first_epoch.config.create_successor()),
+            parent_height: 1,
+            parent_hash: Hash::of(b"forged parent"),
+            dropped_blocks: Vec::new(),
+        };
+        let approvals = (0..)
+            .zip(cluster.chain.list_verifiers(SOURCE))
+            .map(|(index, id)| start.approve(index, &cluster.chain.get_signing_key(id)))
+            .collect();
+        let forged_response = encode(&vec![ApprovedEpochStart::new(start, approvals)]);
+        for index in 0..4 {
+            change_epoch(cluster, &[MemberChange::ReplaceValidator(index)]).await;
+        }
+        let collator = cluster.chain.list_collators(SOURCE)[1];
+        cluster.save_checkpoint(collator);
+        // The first peer that responds is the faulty one.
+        let mut forged_response = Some(forged_response);
+        cluster
+            .inject_fault(&[collator], Fault::WipeDisk, 100)
+            .await;
+        cluster.set_filter(move |delivery| {
+            let is_epoch_response = (delivery.recipient, delivery.channel, delivery.kind)
+                == (collator, Channel::Epoch, DeliveryKind::Response)
+                && decode::<Vec<ApprovedEpochStart>>(&delivery.payload).is_ok();
+            Some(
+                forged_response
+                    .take_if(|_| is_epoch_response)
+                    .map_or(delivery.payload, Into::into),
+            )
+        });
+        wait_until_ready(cluster, collator, 30_000).await;
+    });
+}
