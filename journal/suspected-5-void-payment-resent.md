@@ -3,11 +3,13 @@
 - **Found by** an independent model that tested suspected wrong answers.
 - **Symptom.** A recovery dropped a `failed` or `superseded` payment's block, and its replacement's. The sender resent both, and the recipient got the amount twice.
 - **Cause.** The epoch start carried nothing about the dropped payments.
-- **Fix.** The start lists a rule for each unexpired dropped payment that failed or can be a replacement, and the owner's admission applies it. A failed payment never
+- **Fix.** The start lists a rule for each dropped payment that failed or can be a replacement, and the owner's admission applies it. A failed payment never
   runs again. Any other runs only after the payment that preceded it before, so once a superseded payment has taken that number, the replacement is refused.
   Blocks stay valid under the same rules, so this protects chains of every protocol version.
 - **Cost.** 32 bytes per rule in each later receipt, up to 125 KB. A refused payment must expire before a batch signs it again, which takes up to 5 minutes.
-  Beyond about 3,900 unexpired payments, the operator must wait for the rest to expire.
+  Beyond about 3,900 payments, the operator must wait for the rest to expire.
+- **Later finds.** An independent model broke the first version twice. A replacement whose predecessor's block was lost counted as its sender's first (resends-1), so the first
+  must now have the restored account's next number. That also lets a batch be resent. A proposer's fast wall clock omitted every rule (resends-3), so only the parent's time decides.
 - **Still open.** A superseded payment can execute *in place of* the one that superseded it. A Byzantine owner can ignore the rules.
 - **Test.** `superseded_payment_stays_void_after_a_recovery` and `resend_repeats_the_dropped_payments_up_to_the_first_failure`.
 

@@ -17,7 +17,7 @@ use rubicon_master::{
 use crate::{History, IndexerError, error::Result, tip::Tip};
 
 /// Holds the result of [`ForkEvidence::encode_with_starts`].
-const EVIDENCE_FILE: &str = "fork_evidence";
+pub(crate) const EVIDENCE_FILE: &str = "fork_evidence";
 
 pub(crate) struct ForkGuard {
     data_directory: PathBuf,

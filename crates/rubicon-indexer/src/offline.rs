@@ -10,13 +10,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, ForkEvidence};
 use rubicon_types::{Genesis, Header, ShardSet};
 use tempfile::TempDir;
 use tokio::time::Instant;
 
 use crate::{
-    IndexerError, database::Database, error::Result, master_blocks::IndexedMasterBlock, tip::Tip,
+    IndexerError, database::Database, error::Result, fork::EVIDENCE_FILE,
+    master_blocks::IndexedMasterBlock, tip::Tip,
 };
 
 /// In the data directory. It has one subdirectory per generation.
@@ -53,6 +54,19 @@ impl IndexSnapshot {
         let open = || Self::open_newest_generation(&directory, genesis, verifier);
         let snapshot = (1..MAX_ATTEMPT_COUNT).find_map(|_| open().ok());
         snapshot.map_or_else(open, Ok)
+    }
+
+    /// The evidence of a fork in `data_directory`, if there is any. Adds its epoch starts to `verifier`.
+    pub fn read_fork_evidence(
+        data_directory: &Path,
+        verifier: &FinalityVerifier,
+    ) -> io::Result<Option<ForkEvidence>> {
+        let bytes = match fs::read(data_directory.join(EVIDENCE_FILE)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        (ForkEvidence::decode_with_starts(&bytes, verifier).map(Some))
+            .map_err(|error| io::Error::other(format!("{EVIDENCE_FILE}: {error}")))
     }
 
     fn open_newest_generation(

@@ -70,16 +70,13 @@ fn get_signed_start_path(deployment: &Deployment, epoch: u32) -> PathBuf {
     (deployment.directory.join(APPROVALS_DIRECTORY)).join(format!("epoch-{epoch}-start.json"))
 }
 
-/// Gives `start` the nonce and rules of an interrupted `resume`, or records it for the next one.
+/// Gives `start` the nonce of an interrupted `resume`, or records it for the next one.
 pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Result<()> {
     let path = get_signed_start_path(deployment, start.config.epoch);
-    if path.exists() {
-        let recorded: EpochStart = files::read_json(&path)?;
-        (recorded.get_nonce()).inspect(|nonce| start.set_nonce(*nonce));
-        // Payments have expired since then.
-        if recorded.get_payments_hash() == start.get_payments_hash() {
-            start.set_resend_rules(recorded.iter_resend_rules());
-        }
+    if path.exists()
+        && let Some(nonce) = files::read_json::<EpochStart>(&path)?.get_nonce()
+    {
+        start.set_nonce(nonce);
     }
     files::write_json(&path, start)
 }

@@ -5,12 +5,14 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use rubicon_engine::{Application, ExternalOf};
 use rubicon_indexer::{IndexSnapshot, IndexedMasterBlock};
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, ForkEvidence};
 use rubicon_types::{Genesis, Hash, Header};
 
 /// The index in one data directory.
 pub(crate) struct IndexSource {
     pub path: PathBuf,
+    /// [`Sources`](crate::Sources) removes it if a recovery has resolved it.
+    pub fork_evidence: Option<ForkEvidence>,
     snapshot: IndexSnapshot,
     finality: FinalityVerifier,
 }
@@ -23,9 +25,13 @@ impl IndexSource {
         finality: &FinalityVerifier,
     ) -> Result<Option<Self>> {
         let snapshot = IndexSnapshot::open(path, genesis, finality).await;
-        let snapshot = snapshot.with_context(|| describe_failure(path))?;
-        Ok(snapshot.map(|snapshot| Self {
+        let Some(snapshot) = snapshot.with_context(|| describe_failure(path))? else {
+            return Ok(None);
+        };
+        Ok(Some(Self {
             path: path.to_owned(),
+            fork_evidence: IndexSnapshot::read_fork_evidence(path, finality)
+                .with_context(|| describe_failure(path))?,
             snapshot,
             finality: finality.clone(),
         }))

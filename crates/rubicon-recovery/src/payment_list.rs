@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_api::AtomicFile;
-use rubicon_engine::ExternalSummary;
+use rubicon_engine::{ExternalSummary, ShardState};
 use rubicon_replica::BatchCodec;
 use rubicon_types::{EpochStart, Hash, ResendRule, ShardId};
 use serde_json::{Value, json};
@@ -73,6 +73,15 @@ impl DroppedHistory {
             }
         }
         writer.commit()?;
+        let plan = open_plan_store(sources, plan_directory)?;
+        for &shard in codecs.keys() {
+            let state = read_plan_state(&plan, shard).await?;
+            for external in &mut externals {
+                if let Some(account) = state.get_final_account(&external.summary.sender) {
+                    external.next_sequence = A::summarize_account(account).next_sequence;
+                }
+            }
+        }
         Ok(externals)
     }
 
@@ -114,16 +123,12 @@ impl DroppedHistory {
         sources: &Sources<A>,
         plan_directory: &Path,
     ) -> Result<Codecs> {
-        let plan =
-            DataDirectory::<A>::open(&plan_directory.join(STORE_DIRECTORY), &sources.genesis)?;
+        let plan = open_plan_store(sources, plan_directory)?;
         let headers = self.blocks.iter().flat_map(DroppedBlock::iter_headers);
         let codecs =
             Codecs::from_iter(headers.map(|header| (header.shard, sources.create_codec())));
         for (&shard, codec) in &codecs {
-            let height = plan.store.list_snapshots(shard.0).pop().unwrap_or(0);
-            let state = plan.shards[shard.index()].read_snapshot(height).await;
-            let mut state =
-                state.with_context(|| format!("the plan has no snapshot of shard {shard}"))?;
+            let mut state = read_plan_state(&plan, shard).await?;
             codec.add_accounts(&state);
             let engine = sources.create_engine(shard);
             let headers = self
@@ -142,6 +147,22 @@ impl DroppedHistory {
         }
         Ok(codecs)
     }
+}
+
+fn open_plan_store<A: Recoverable>(
+    sources: &Sources<A>,
+    plan_directory: &Path,
+) -> Result<DataDirectory<A>> {
+    DataDirectory::open(&plan_directory.join(STORE_DIRECTORY), &sources.genesis)
+}
+
+async fn read_plan_state<A: Recoverable>(
+    plan: &DataDirectory<A>,
+    shard: ShardId,
+) -> Result<ShardState<A::Executor>> {
+    let height = plan.store.list_snapshots(shard.0).pop().unwrap_or(0);
+    let state = plan.shards[shard.index()].read_snapshot(height).await;
+    state.with_context(|| format!("the plan has no snapshot of shard {shard}"))
 }
 
 /// A plan's list of dropped payments, as an approver holds it.
@@ -204,10 +225,11 @@ async fn list_lines<A: Recoverable>(
     for header in dropped.iter_headers() {
         let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
         let describe_external = |external: &_, outcome| {
-            let result = (
-                ExternalSummary::new::<A>(external),
-                A::classify_outcome(outcome),
-            );
+            let result = DroppedExternal {
+                summary: ExternalSummary::new::<A>(external),
+                class: A::classify_outcome(outcome),
+                next_sequence: 0,
+            };
             create_line::<A>(&location, external, outcome).map(|line| (line, Some(result)))
         };
         if let Some(block) = sources

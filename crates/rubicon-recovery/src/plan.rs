@@ -123,8 +123,8 @@ impl Plan {
         start.set_ancestor_times(candidate.state.outages.select_ancestor_times(&ancestors));
         start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
-        let now_ms = runtime.read_wall_clock_us() / 1000;
-        let unrestricted_until_ms = add_resend_rules(&mut start, externals, now_ms);
+        let unrestricted_until_ms =
+            add_resend_rules(&mut start, externals, candidate.state.time_ms);
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;
         }

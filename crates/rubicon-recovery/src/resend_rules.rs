@@ -9,18 +9,24 @@ use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU64};
 use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule};
 
-/// An external of a dropped block, with its result there.
-pub(crate) type DroppedExternal = (ExternalSummary, OutcomeClass);
+/// An external of a dropped block.
+pub(crate) struct DroppedExternal {
+    pub summary: ExternalSummary,
+    /// Its result in that block.
+    pub class: OutcomeClass,
+    /// Its sender's next sequence number in the restored state.
+    pub next_sequence: u64,
+}
 
-/// Adds the rules for the `externals` that have not expired at `now_ms`. If not all fit, it returns
-/// the latest expiry of those without a rule.
+/// Adds the rules for the `externals` that have not expired at `parent_time_ms`, the earliest chain time
+/// after the recovery. If not all fit, it returns the latest expiry of those without a rule.
 pub(crate) fn add_resend_rules(
     start: &mut EpochStart,
     externals: Vec<DroppedExternal>,
-    now_ms: u64,
+    parent_time_ms: u64,
 ) -> Option<u64> {
     let mut rules = list_rules(externals);
-    rules.retain(|(expires_at_ms, _)| *expires_at_ms >= now_ms);
+    rules.retain(|(expires_at_ms, _)| *expires_at_ms >= parent_time_ms);
     rules.sort_by_key(|&(expires_at_ms, rule)| (Reverse(expires_at_ms), rule));
     let capacity = MAX_DROPPED_BLOCKS - start.dropped_blocks.len();
     start.set_resend_rules(rules.iter().take(capacity).map(|(_, rule)| *rule));
@@ -29,15 +35,21 @@ pub(crate) fn add_resend_rules(
 
 /// Each rule, with the expiry of its external.
 fn list_rules(mut externals: Vec<DroppedExternal>) -> Vec<(u64, ResendRule)> {
-    externals.retain(|(_, class)| *class != OutcomeClass::Skipped);
-    externals.sort_by_key(|(summary, _)| (summary.sender, summary.sequence));
+    externals.retain(|external| external.class != OutcomeClass::Skipped);
+    externals.sort_by_key(|DroppedExternal { summary, .. }| (summary.sender, summary.sequence));
     let mut rules = Vec::new();
-    for externals in externals.chunk_by(|(left, _), (right, _)| left.sender == right.sender) {
+    for externals in externals.chunk_by(|left, right| left.summary.sender == right.summary.sender) {
         // The id that may use each sequence number again. Two branches can disagree on it.
         let mut allowed_ids = BTreeMap::new();
-        for (summary, class) in externals {
+        for DroppedExternal {
+            summary,
+            class,
+            next_sequence,
+        } in externals
+        {
             let id = ResendRule::shorten_id(&summary.id);
-            let is_first = summary.sequence == externals[0].0.sequence && !summary.allows_gaps;
+            // Otherwise it skipped numbers, or its predecessors are lost, or the kept branch has others.
+            let is_first = [externals[0].summary.sequence, *next_sequence] == [summary.sequence; 2];
             let predecessor_id = (summary.sequence.checked_sub(1))
                 .and_then(|sequence| *allowed_ids.get(&sequence)?)
                 .filter(|_| *class == OutcomeClass::Succeeded);
@@ -74,6 +86,9 @@ mod tests {
             (8, 3, 0, false, Succeeded, None),
             (9, 3, 0, false, Succeeded, None),
             (10, 3, 1, false, Succeeded, Some(0)),
+            (11, 4, 4, true, Succeeded, None),
+            (12, 4, 5, true, Succeeded, Some(11)),
+            (13, 5, 2, false, Succeeded, Some(0)),
         ];
         let shorten_id = |id| ResendRule::shorten_id(&Hash([id; 32]));
         let externals = cases.map(|(id, sender, sequence, allows_gaps, class, _)| {
@@ -84,7 +99,12 @@ mod tests {
                 allows_gaps,
                 expires_at_ms: 1,
             };
-            (summary, class)
+            let next_sequence = [0, 5, 1, 0, 4, 1][usize::from(sender)];
+            DroppedExternal {
+                summary,
+                class,
+                next_sequence,
+            }
         });
         let expected = cases.iter().filter_map(|case| {
             let (id, predecessor_id) = (shorten_id(case.0), NonZeroU64::new(shorten_id(case.5?)));

@@ -15,7 +15,9 @@ use rubicon_archive::{
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
 use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_indexer::IndexedMasterBlock;
-use rubicon_master::{BlockSummary, FinalMasterBlock, FinalityVerifier, ProvenBlock, StateProof};
+use rubicon_master::{
+    BlockSummary, FinalMasterBlock, FinalityVerifier, ForkEvidence, ProvenBlock, StateProof,
+};
 use rubicon_replica::{BatchCodec, ShardStore, protocol::ProvenSlice};
 use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Store};
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, StartReason};
@@ -286,12 +288,19 @@ impl<A: Application> Sources<A> {
         self.add_epoch_starts(&directories).await?;
         for directory in &mut directories {
             self.add_master_blocks(directory).await;
-            self.add_fork_evidence(directory).await;
+            let evidence =
+                rubicon_consensus::read_fork_evidence(&directory.store, &directory.records).await;
+            directory.has_fork_evidence = self.add_fork_evidence(evidence);
             let summaries = rubicon_consensus::read_stored_summaries(&directory.store).await;
             let summaries = summaries
                 .into_iter()
                 .chain(read_ancestors(&directory.path)?);
             (self.ancestors).extend(summaries.map(|summary| (summary.hash(), summary)));
+        }
+        for source_index in 0..self.indexes.len() {
+            if !self.add_fork_evidence(self.indexes[source_index].fork_evidence.clone()) {
+                self.indexes[source_index].fork_evidence = None;
+            }
         }
         for index in &self.indexes {
             if let Some(IndexedMasterBlock { proven, .. }) =
@@ -417,21 +426,19 @@ impl<A: Application> Sources<A> {
         }
     }
 
-    async fn add_fork_evidence(&mut self, directory: &mut DataDirectory<A>) {
-        let evidence =
-            rubicon_consensus::read_fork_evidence(&directory.store, &directory.records).await;
-        if let Some(evidence) = evidence.filter(|evidence| evidence.verify(&self.finality)) {
-            directory.has_fork_evidence = true;
-            for proven in [evidence.known, evidence.conflicting] {
-                let proven = ProvenBlock {
-                    state: None,
-                    ..proven
-                };
-                self.blocks
-                    .entry(proven.summary.hash())
-                    .or_insert(KnownBlock { proven, full: None });
-            }
+    /// Returns whether `evidence` shows a fork that no recovery has resolved.
+    fn add_fork_evidence(&mut self, evidence: Option<ForkEvidence>) -> bool {
+        let Some(evidence) = evidence.filter(|evidence| evidence.verify(&self.finality)) else {
+            return false;
+        };
+        for proven in [evidence.known, evidence.conflicting] {
+            let proven = ProvenBlock {
+                state: None,
+                ..proven
+            };
+            (self.blocks.entry(proven.summary.hash())).or_insert(KnownBlock { proven, full: None });
         }
+        true
     }
 
     /// Calls `read` if there is an archive. Damage and outages are errors, because they must not

@@ -215,7 +215,11 @@ async fn describe_sources<A: Application>(
     for index in &sources.indexes {
         let tip = index.find_final_block(u64::MAX).await?;
         let name = index.path.display().to_string();
-        entries.push((name, tip.map(|block| block.proven.summary), false));
+        entries.push((
+            name,
+            tip.map(|block| block.proven.summary),
+            index.fork_evidence.is_some(),
+        ));
     }
     if sources.archive.is_some() {
         let excluded = sources.excluded_blocks.values().map(|block| &block.summary);

@@ -3,6 +3,7 @@
 use std::{fs, path::Path};
 
 use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_master::{FinalityVerifier, ForkEvidence, MasterBlock, ProvenBlock};
 use rubicon_types::ShardId;
 
 use crate::{
@@ -286,4 +287,37 @@ fn plan_counts_the_archive_only_up_to_its_first_damaged_block() {
     fs::write(paths.iter().min().unwrap(), "damaged").unwrap();
     fs::remove_dir_all(paths[0].parent().unwrap().with_file_name("unique")).ok();
     assert_eq!(propose_height(), debit_height - 1);
+}
+
+#[test]
+fn fork_that_only_an_indexer_has_seen_is_reported() {
+    let (chain, ..) = start_chain(35);
+    chain.supervisor().stop_all().unwrap();
+    let deployment = chain.deployment();
+    let keys = rubicon_recovery::read_validator_keys(deployment, &[]).unwrap();
+    let verifier = FinalityVerifier::new(&deployment.genesis);
+    let [known, conflicting] = [1, 2].map(|time_ms| {
+        let block = MasterBlock {
+            epoch: 1,
+            height: 1,
+            time_ms,
+            ..MasterBlock::default()
+        };
+        ProvenBlock::new(
+            block.summarize(),
+            verifier.sign_proof(&keys, 1, block.hash()),
+        )
+    });
+    let evidence = ForkEvidence { known, conflicting }.encode_with_starts(&verifier);
+    fs::write(
+        chain.get_path("nodes/indexer-0/data/fork_evidence"),
+        evidence,
+    )
+    .unwrap();
+    let report = chain.inspect_sources();
+    assert_eq!(
+        find_source(&report, "indexer-0/data")["has_fork_evidence"],
+        true
+    );
+    chain.assert_refusal("recover resume", "the chain has forked");
 }
