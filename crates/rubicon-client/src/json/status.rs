@@ -11,8 +11,8 @@ use crate::{
 
 /// A shard whose newest final block is older than this is stalled.
 const MAX_HEALTHY_AGE_MS: u64 = 5000;
-/// The lag at which an archiver is unready, plus a margin for its unwritten blocks and the report's age.
-const MAX_ARCHIVER_LAG_BLOCKS: u64 = 150;
+/// On an idle chain, an archiver writes only every 512 master blocks. It is unready 100 blocks later.
+const MAX_ARCHIVER_LAG_BLOCKS: u64 = 650;
 
 /// The newest final master state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -202,7 +202,7 @@ mod tests {
             }],
             ..IndexerStatus::default()
         };
-        for (master_height, expected) in [(106, "ok"), (246, "failing")] {
+        for (master_height, expected) in [(6 + 512, "ok"), (6 + 700, "failing")] {
             let archivers = list_archivers(std::slice::from_ref(&indexer), master_height);
             assert_eq!(archivers[0].state, expected);
         }
