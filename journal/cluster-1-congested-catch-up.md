@@ -6,7 +6,7 @@
 
 **Cause.** All missing blocks were requested at once. Each request was repeated to two more peers after 400 ms, although it only waited behind the others, and late responses were discarded.
 
-**Fix.** A window per process starts at about 1 MB, and follows what the link delivers in 2 s. The hedge delay grows with the share of that window in use. A first version let it grow with the number of blocks alone; an existing test with three silent providers caught that.
+**Fix.** A window per process starts at about 1 MB, and follows what the link delivers in 1.5 s. The hedge delay grows with the share of that window in use. A first version let it grow with the number of blocks alone; an existing test with three silent providers caught that.
 
 **Test.** `catch_up_takes_about_as_long_as_the_link_needs_for_the_missed_blocks`, which failed before the fix. The simulated network gained a limit on what a node receives.
 

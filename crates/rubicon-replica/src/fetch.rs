@@ -129,23 +129,27 @@ async fn download_final_blocks(
     let started_at_ms = shard.process.runtime.monotonic_ms();
     let block_count = heights.clone().count() as u64;
     // A response also waits for the others of the window. One block per hedge delay stays the least rate.
-    let hedge_delay = (2 * shard
-        .process
-        .download_window
-        .estimate_duration(message_count))
-    .min(BLOCK_HEDGE_DELAY * block_count as u32)
-    .max(BLOCK_HEDGE_DELAY);
+    let hedge_delay = (shard.process.download_window)
+        .estimate_duration(message_count)
+        .min(BLOCK_HEDGE_DELAY * block_count as u32)
+        .max(BLOCK_HEDGE_DELAY);
     let providers = (shard.process.peers).rank_providers(&shard.get_holders().block_providers);
     let download =
         |height| download_final_block(shard, providers.clone(), height, hedge_delay).boxed();
     let (mut downloads, mut blocks) =
         (FuturesOrdered::from_iter(heights.map(download)), Vec::new());
+    let get_elapsed_ms = || shard.process.runtime.monotonic_ms() - started_at_ms;
+    let mut first_block_ms = None;
     while let Some(Some(block)) = downloads.next().await {
+        first_block_ms.get_or_insert_with(get_elapsed_ms);
         blocks.push(block);
     }
-    let elapsed_ms = shard.process.runtime.monotonic_ms() - started_at_ms;
     let received_count = message_count * blocks.len() as u64 / block_count.max(1);
-    (shard.process.download_window).record_download(received_count, elapsed_ms);
+    (shard.process.download_window).record_download(
+        received_count,
+        first_block_ms.unwrap_or(0),
+        get_elapsed_ms(),
+    );
     blocks
 }
 
