@@ -9,6 +9,9 @@
 **Fix.** From protocol version 4, a header lists an account that closes, or removes or redirects its rule, as an edge to itself, and the master state forgets its edge.
 A header lists at most 64. That many make the state forget all edges of the shard, so redirecting thousands of accounts at once works too.
 
+An independent model then showed (ranges-2) that 64 accounts which forward to themselves, or any 64 changes per block, made the state forget the shard's edges in every block.
+A forward to the account itself is now no edge, and the shard's edges go only if half of the listed accounts were throttled.
+
 **Rejected.** Letting edges expire admits the whole offered load at each expiry.
 
 **Cost.** Chains of version 3 keep the bug until they raise their version. After a bulk change, the shard's other forwarders are unthrottled until a header names them again.

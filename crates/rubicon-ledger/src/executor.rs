@@ -313,7 +313,11 @@ impl Payments {
                     amount: share,
                     ..transfer
                 };
-                outbox.forward(rule.target, &forwarded.encode());
+                // From version 4, an edge to itself means that an account's rule has ended.
+                match rule.target == address && self.protocol_version >= 4 {
+                    true => outbox.send(rule.target, &forwarded.encode()),
+                    false => outbox.forward(rule.target, &forwarded.encode()),
+                }
                 Outcome::Forwarded
             }
             _ => Outcome::Credited,

@@ -123,8 +123,7 @@ impl Congestion {
         let listed = &state.congested_forwarders;
         let previous = std::mem::replace(&mut self.listed_forwarders, listed.clone());
         if listed.len() == MAX_CONGESTED_FORWARDERS {
-            let displaced = previous
-                .into_iter()
+            let displaced = (previous.iter().map(|(account, target)| (*account, *target)))
                 .filter(|(account, _)| !listed.contains_key(account));
             let capacity = MAX_UNLISTED_FORWARDERS - self.unlisted_forwarders.len();
             self.unlisted_forwarders.extend(displaced.take(capacity));
@@ -132,6 +131,7 @@ impl Congestion {
         for entry in &state.shards {
             remove_ended_rules(
                 &mut self.unlisted_forwarders,
+                &previous,
                 &entry.header,
                 state.config.shard_count(),
             );
@@ -284,16 +284,23 @@ fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
         .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
 }
 
-/// If `header` may have omitted some ended rules, all edges from its shard must be learned again.
-fn remove_ended_rules(edges: &mut BTreeMap<Address, Address>, header: &Header, shard_count: u8) {
-    let mut ended_count = 0;
-    for edge in &header.progress.forwarding_edges {
-        if edge.from == edge.to {
-            edges.remove(&edge.from);
+/// If `header` may have omitted some ended rules, and half of those that it lists were in `edges` or
+/// `other_edges`, all edges from its shard must be learned again.
+fn remove_ended_rules(
+    edges: &mut BTreeMap<Address, Address>,
+    other_edges: &BTreeMap<Address, Address>,
+    header: &Header,
+    shard_count: u8,
+) {
+    let (mut ended_count, mut known_count) = (0, 0);
+    for ForwardingEdge { from, to } in &header.progress.forwarding_edges {
+        if from == to {
             ended_count += 1;
+            known_count +=
+                usize::from(edges.remove(from).is_some() || other_edges.contains_key(from));
         }
     }
-    if ended_count >= Progress::MAX_ENDED_RULES {
+    if ended_count >= Progress::MAX_ENDED_RULES && known_count >= Progress::MAX_ENDED_RULES / 2 {
         edges.retain(|from, _| from.shard(shard_count) != header.shard);
     }
 }
@@ -312,7 +319,12 @@ pub(crate) fn find_congested_forwarders(
     let mut edges = state.congested_forwarders.clone();
     if state.config.has_v4_rules() {
         for certified in &block.headers {
-            remove_ended_rules(&mut edges, &certified.header, state.config.shard_count());
+            remove_ended_rules(
+                &mut edges,
+                &BTreeMap::new(),
+                &certified.header,
+                state.config.shard_count(),
+            );
         }
     }
     edges.extend(list_edges(state).map(|edge| (edge.from, edge.to)));

@@ -156,7 +156,7 @@ pub struct Progress {
 impl Progress {
     /// The maximum length of each list.
     pub const MAX_LISTED: usize = 128;
-    /// The most ended rules in `forwarding_edges`. This many stand for all rules of the shard.
+    /// The most ended rules in `forwarding_edges`. With this many, there may be more.
     pub const MAX_ENDED_RULES: usize = 64;
 
     /// Whether the message to `account` at `key` has certainly been executed. A false answer can

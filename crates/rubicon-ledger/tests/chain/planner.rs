@@ -291,6 +291,23 @@ fn header_lists_ended_forwarding_rules_from_version_4() {
 }
 
 #[test]
+fn forward_to_the_account_itself_is_no_edge_from_version_4() {
+    for (epoch, expected_count) in [(2, 1), (3, 0)] {
+        let mut chain = Chain::new(2, 4, EXECUTOR, &Limits::default());
+        chain.set_epoch(epoch);
+        let rule = Action::SetForwarding {
+            target: get_address(0),
+            share_basis_points: 10_000,
+        };
+        chain.submit(0, rule);
+        chain.submit_transfers(1, 0, 2);
+        chain.run_tick();
+        let edge_count = chain.run_tick()[0].header.progress.forwarding_edges.len();
+        assert_eq!(edge_count, expected_count);
+    }
+}
+
+#[test]
 fn invalid_inputs_are_errors_and_change_nothing() {
     let mut chain = Chain::new(
         1,
