@@ -9,6 +9,8 @@
 **Fix.** While a header omits ranges, a client fetches one settlement proof per block, and decides its waiting credits by the position in it.
 A proof exists only once its recipients have their credits, so a client with several payments asks about an address that nobody has paid. Servers of 0.5.0 answer that too.
 
+An independent model then showed (ranges-3) that after a bounce every such proof ended at the same old block. The probe now names the newest segment.
+
 **Cost.** A response of up to 250 KB per block and waiting client, only while over 128 ranges are open.
 
 **Test.** `unlisted_ranges_do_not_delay_the_settlement_of_a_debited_payment`.

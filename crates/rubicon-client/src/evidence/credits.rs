@@ -43,6 +43,8 @@ struct Destination {
     /// The height of the header that caused the last probe.
     probed_height: u64,
     has_pending_probe: bool,
+    /// Whether the last probe got no proof, as when the shard has unread messages.
+    has_failed_probe: bool,
     /// The highest `read_to` that a probe has shown.
     read_to: QueueKey,
 }
@@ -196,6 +198,16 @@ impl<T> CreditTracker<T> {
                     .find(|address| address.shard(shard_count) == header.shard),
             ),
         };
+        // After a bounce, a proof ends at the first block that has read its source. So the source is
+        // the start of the newest segment, unless the shard may not have read that far.
+        let source = match self.debits.waiting.len() == 1 || destination.has_failed_probe {
+            true => source,
+            false => SourceBlock {
+                master_height: header.master_ref,
+                shard: ShardId(0),
+                height: 0,
+            },
+        };
         (destination.probed_height, destination.has_pending_probe) = (header.height, true);
         Some(CreditSet {
             source,
@@ -211,7 +223,7 @@ impl<T> CreditTracker<T> {
         evidence: Option<&SettlementEvidence>,
     ) -> Vec<CreditQuery> {
         let destination = &mut self.destinations[shard.index()];
-        destination.has_pending_probe = false;
+        (destination.has_pending_probe, destination.has_failed_probe) = (false, evidence.is_none());
         let Some(SettlementEvidence { block, proof }) = evidence else {
             return Vec::new();
         };

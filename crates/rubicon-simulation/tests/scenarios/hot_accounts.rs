@@ -131,6 +131,29 @@ pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
 }
 
 #[test]
+fn bounce_does_not_hide_the_end_of_an_unlisted_range() {
+    let parameters = ChainParameters {
+        accounts_per_shard: 160,
+        ..create_slow_account_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let key = &cluster.chain.accounts[DESTINATION.index()][155];
+        let closing = cluster.submit_content(&cluster.create_content(key, Action::Close), key);
+        wait_for_answer(cluster, closing, PaymentStatus::Settled, 3_000).await;
+        submit_hot_payments(cluster);
+        // The range of the highest address is the last one, and so is not listed.
+        let addresses = (0..160).map(|index| cluster.chain.get_address(DESTINATION, index));
+        let mut address = addresses.max().unwrap();
+        address.0[4..8].fill(u8::MAX);
+        let address = rubicon_ledger::find_public_key(address);
+        let payment =
+            cluster.submit_payment(SOURCE, &[address, address, address, key.address()], 1);
+        wait_for_answer(cluster, payment, PaymentStatus::Bounced, 5_000).await;
+    });
+}
+
+#[test]
 fn unlisted_ranges_do_not_delay_the_settlement_of_a_debited_payment() {
     let parameters = ChainParameters {
         accounts_per_shard: 160,
