@@ -76,6 +76,8 @@ pub(crate) struct Driver<A: Application> {
     timer: Option<(MonotonicMs, BoxFuture<'static, ()>)>,
     vote_path: VotePath,
     failover_votes: FailoverVotes,
+    /// The final height at the start of this process's last term, and its earlier terms at that height.
+    last_term_start: Option<(u64, u32)>,
 }
 
 impl<A: Application> Driver<A> {
@@ -99,6 +101,7 @@ impl<A: Application> Driver<A> {
             jobs: FuturesUnordered::new(),
             timer: None,
             failover_votes: FailoverVotes::default(),
+            last_term_start: None,
             vote_path,
             process,
             snapshots,
@@ -145,12 +148,22 @@ impl<A: Application> Driver<A> {
     }
 
     /// Gives each ownership term a new mempool.
-    fn follow_term(&self) {
+    fn follow_term(&mut self) {
         let term = self.machine.get_status().owner_term;
         if term != self.get_mempool().map(|mempool| mempool.term) {
-            let create_mempool =
-                |term| Arc::new(SharedMempool::new(self.snapshots.chain.clone(), term));
-            self.mempool.send_replace(term.map(create_mempool));
+            let chain = &self.snapshots.chain;
+            let create_mempool = |term| {
+                let height = chain.blocks.read_master_entry(|entry| entry.header.height);
+                let failed_count = (self.last_term_start)
+                    .filter(|(start_height, _)| *start_height == height)
+                    .map_or(0, |(_, count)| count + 1);
+                self.last_term_start = Some((height, failed_count));
+                let mempool = SharedMempool::new(chain.clone(), term);
+                mempool.lock().0.window.set_failed_term_count(failed_count);
+                Arc::new(mempool)
+            };
+            let mempool = term.map(create_mempool);
+            self.mempool.send_replace(mempool);
         }
     }
 

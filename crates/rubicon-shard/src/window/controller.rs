@@ -118,6 +118,8 @@ pub struct Window {
     pending: VecDeque<PendingBlock>,
     last_certified_at_ms: u64,
     last_latency_ms: u64,
+    /// See [`Self::set_failed_term_count`].
+    failed_term_count: u32,
     /// The work and the vote time of the last few certified blocks.
     recent_votes: VecDeque<(u64, u64)>,
     /// The vote time that blocks of any size have, as with slow disks or distant verifiers; or 0.
@@ -148,6 +150,7 @@ impl Window {
             pending: VecDeque::new(),
             last_certified_at_ms: 0,
             last_latency_ms: 0,
+            failed_term_count: 0,
             recent_votes: VecDeque::new(),
             fixed_vote_time_ms: 0,
         }
@@ -166,6 +169,12 @@ impl Window {
     /// Sets the current grants of the owner's process and of the quorum.
     pub fn set_grants(&mut self, owner_grant: Grant, quorum_grant: Grant) {
         (self.owner_grant, self.quorum_grant) = (owner_grant, quorum_grant);
+    }
+
+    /// Records how many earlier terms of this owner ended without a block at the current height. Each
+    /// quarters the first block's inbound budget: a term is too short for the decay to find a size that fits.
+    pub fn set_failed_term_count(&mut self, count: u32) {
+        self.failed_term_count = count;
     }
 
     /// The limit on the externals of a block.
@@ -226,6 +235,7 @@ impl Window {
                 .inbound_work
                 .min(self.owner_grant.inbound_work),
         );
+        let granted_work = granted_work >> (2 * self.failed_term_count.min(16));
         // The first blocks are late whatever their size, and their credits arrive together.
         if self.resume_block_count > 0 {
             return granted_work.max(self.min_inbound_work);
@@ -289,6 +299,7 @@ impl Window {
         else {
             return;
         };
+        self.failed_term_count = 0;
         let latency_ms = now_ms.saturating_sub(chain_time_ms);
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
@@ -558,6 +569,15 @@ mod tests {
             });
             assert_eq!(owner.0.get_inbound_budget(), expected);
         }
+    }
+
+    #[test]
+    fn failed_terms_shrink_the_inbound_budget_until_a_block_is_certified() {
+        let mut owner = Owner::new(1);
+        owner.0.set_failed_term_count(2);
+        assert_eq!(owner.0.get_inbound_budget(), GRANTED_WORK / 16);
+        owner.run_block(0, 50);
+        assert_eq!(owner.0.get_inbound_budget(), GRANTED_WORK);
     }
 
     #[test]
