@@ -9,7 +9,8 @@ executed first, and superseded 20 to 950 payments.
 
 **Fix.** The owner records each bound by payment id when it arrives, also if the submission is refused or shed, and applies it to every copy.
 A gateway does the same for its unanswered payments, which covers an owner that is new or unreachable. Only the session that stated a bound lowers it,
-as the SDK does once a predecessor has expired. A stream that reconnects takes its bounds over by stating them again.
+as the SDK does once a predecessor has expired. A stream that reconnects takes its bounds over by stating them again, once its old session has closed.
+At first any session could, so a copy that had inherited the bound at the gateway removed it by its retry (ranges-4, found by an independent model).
 
 That still lost 43 payments in one of two recorded runs: the stream's gateway was cut off, and the copies took the other one. So the owner also remembers
 for 15 s that a sender's payments were ordered, and meanwhile holds a payment from another session that would skip a number without a bound.

@@ -156,9 +156,11 @@ impl<A: Application> Actor<A> {
                     && let Some(connection) = self.dispatcher.sessions.get_connection(session)
                 {
                     let (mut mempool, now) = pipeline.mempool.lock();
-                    match is_chunk_refused {
-                        true => mempool.record_bounds(now, &chunk),
-                        false => mempool.push_chunk(now, connection, chunk),
+                    let is_open =
+                        |session| self.dispatcher.sessions.get_connection(session).is_some();
+                    mempool.record_bounds(now, &chunk, is_open);
+                    if !is_chunk_refused {
+                        mempool.push_chunk(now, connection, chunk);
                     }
                     drop(mempool);
                     refused.into_iter().for_each(|(submission, refusal)| {

@@ -16,19 +16,21 @@ const BOUND_LIFETIME_MS: u64 = 60_000;
 const ORDERED_SENDER_WAIT_MS: u64 = 15_000;
 /// Further senders are not recorded.
 const MAX_ORDERED_SENDER_COUNT: usize = 7 << 13;
-/// A table of 2^18 buckets holds this many entries, in 8 MiB.
-const MAX_BOUND_COUNT: usize = 7 << 15;
+/// A table of 2^17 buckets holds this many entries, in 7 MiB.
+const MAX_BOUND_COUNT: usize = 7 << 14;
 
+/// The default has expired.
+#[derive(Clone, Copy, Default)]
 struct Bound {
     session: SessionId,
     min_next_sequence: u64,
     expires_at_ms: MonotonicMs,
 }
 
-/// The highest bound of each external that is in no final block, by the first bytes of its id.
+/// The bounds of two sessions for each external that is in no final block, by the first bytes of its id.
 #[derive(Default)]
 pub(super) struct SequenceBounds {
-    bounds: HashMap<u64, Bound>,
+    bounds: HashMap<u64, [Bound; 2]>,
     next_sweep_ms: MonotonicMs,
     /// The session and arrival time of each sender's last external that could skip no number.
     ordered_senders: HashMap<Address, (SessionId, MonotonicMs)>,
@@ -40,40 +42,58 @@ fn get_key(id: &Hash) -> u64 {
 }
 
 impl SequenceBounds {
-    /// Records the bound of `candidate`. Only the session that stated a bound can lower it.
+    /// Records the bound of `candidate`. Only the session that stated a bound can lower it, or one
+    /// that has stated it again after that session closed.
     #[inline]
-    pub fn record_bound<X>(&mut self, now_ms: MonotonicMs, candidate: &Candidate<X>) {
-        let (session, min_next_sequence) =
-            (candidate.submission.session, candidate.min_next_sequence);
-        if !candidate.summary.allows_gaps || (min_next_sequence == 0 && self.bounds.is_empty()) {
+    pub fn record_bound<X>(
+        &mut self,
+        now_ms: MonotonicMs,
+        candidate: &Candidate<X>,
+        is_open: impl Fn(SessionId) -> bool,
+    ) {
+        let (key, min_next_sequence) =
+            (get_key(&candidate.summary.id), candidate.min_next_sequence);
+        if !candidate.summary.allows_gaps
+            || (min_next_sequence == 0 && !self.bounds.contains_key(&key))
+        {
             return;
-        }
-        if min_next_sequence < self.get_foreign_bound(now_ms, candidate) {
-            return;
-        }
-        if min_next_sequence == 0 {
-            return self.remove_bound(&candidate.summary.id);
         }
         if now_ms >= self.next_sweep_ms {
             self.next_sweep_ms = now_ms + BOUND_LIFETIME_MS;
-            self.bounds.retain(|_, bound| now_ms < bound.expires_at_ms);
+            (self.bounds)
+                .retain(|_, bounds| bounds.iter().any(|bound| now_ms < bound.expires_at_ms));
         }
         if self.bounds.len() >= MAX_BOUND_COUNT {
             self.evict_largest_sessions();
         }
-        let bound = Bound {
-            session,
-            min_next_sequence,
-            expires_at_ms: now_ms + BOUND_LIFETIME_MS,
-        };
-        self.bounds.insert(get_key(&candidate.summary.id), bound);
+        let (session, bounds) = (
+            candidate.submission.session,
+            self.bounds.entry(key).or_default(),
+        );
+        for bound in bounds.iter_mut() {
+            if bound.session == session
+                || now_ms >= bound.expires_at_ms
+                || (bound.min_next_sequence <= min_next_sequence && !is_open(bound.session))
+            {
+                *bound = Bound::default();
+            }
+        }
+        let lowest =
+            &mut bounds[usize::from(bounds[1].min_next_sequence < bounds[0].min_next_sequence)];
+        if lowest.min_next_sequence < min_next_sequence {
+            *lowest = Bound {
+                session,
+                min_next_sequence,
+                expires_at_ms: now_ms + BOUND_LIFETIME_MS,
+            };
+        }
     }
 
     /// Frees at least a quarter of the table, so that a flood displaces its own bounds first.
     fn evict_largest_sessions(&mut self) {
         let mut counts = HashMap::<SessionId, usize>::default();
-        for bound in self.bounds.values() {
-            *counts.entry(bound.session).or_default() += 1;
+        for [first, _] in self.bounds.values() {
+            *counts.entry(first.session).or_default() += 1;
         }
         let mut sessions = Vec::from_iter(counts.iter().map(|(&session, &count)| (count, session)));
         sessions.sort_unstable();
@@ -84,7 +104,7 @@ impl SequenceBounds {
             freed_count += count;
             counts.remove(&session);
         }
-        (self.bounds).retain(|_, bound| counts.contains_key(&bound.session));
+        (self.bounds).retain(|_, [first, _]| counts.contains_key(&first.session));
     }
 
     #[inline]
@@ -97,10 +117,14 @@ impl SequenceBounds {
     /// The bound that another session has stated for the external of `candidate`, or 0.
     #[inline]
     fn get_foreign_bound<X>(&self, now_ms: MonotonicMs, candidate: &Candidate<X>) -> u64 {
-        (self.bounds.get(&get_key(&candidate.summary.id)))
-            .filter(|bound| bound.session != candidate.submission.session)
-            .filter(|bound| now_ms < bound.expires_at_ms)
-            .map_or(0, |bound| bound.min_next_sequence)
+        (self
+            .bounds
+            .get(&get_key(&candidate.summary.id))
+            .into_iter()
+            .flatten())
+        .filter(|bound| bound.session != candidate.submission.session)
+        .filter(|bound| now_ms < bound.expires_at_ms)
+        .fold(0, |highest, bound| bound.min_next_sequence.max(highest))
     }
 
     /// Records the sender of `candidate`, whose signature is valid, if its bound excludes any gap.
@@ -160,7 +184,11 @@ mod tests {
         let mut bounds = SequenceBounds::default();
         let mut may_skip_after = |session, min_next_sequence, time_ms| {
             let arrived_ms = MonotonicMs::from_origin(time_ms);
-            bounds.record_bound(arrived_ms, &create_copy(9, session, min_next_sequence));
+            bounds.record_bound(
+                arrived_ms,
+                &create_copy(9, session, min_next_sequence),
+                |session| session != 3,
+            );
             let copy = Candidate {
                 arrived_ms,
                 ..create_copy(9, 99, 0)
@@ -170,8 +198,17 @@ mod tests {
         assert!(!may_skip_after(1, 9, 0));
         assert!(!may_skip_after(2, 0, 0) && !may_skip_after(2, 3, 0));
         assert!(may_skip_after(1, 0, 0));
-        // A stream that has reconnected takes over its bound.
-        assert!(!may_skip_after(1, 9, 0) && !may_skip_after(2, 9, 0));
+        // A copy that inherited the bound at a gateway, before or after the original, cannot remove it.
+        for sessions in [[1, 2], [2, 1]] {
+            assert!(
+                sessions
+                    .iter()
+                    .all(|&session| !may_skip_after(session, 9, 0))
+            );
+            assert!(!may_skip_after(2, 0, 0) && may_skip_after(1, 0, 0));
+        }
+        // A stream that has reconnected takes over the bound of its closed session 3.
+        assert!(!may_skip_after(3, 9, 0) && !may_skip_after(2, 9, 0));
         assert!(may_skip_after(2, 3, 0));
         assert!(!may_skip_after(1, 9, 0) && !may_skip_after(2, 0, BOUND_LIFETIME_MS - 1));
         assert!(may_skip_after(2, 0, BOUND_LIFETIME_MS));
@@ -180,9 +217,9 @@ mod tests {
     #[test]
     fn flood_does_not_displace_the_bound_of_another_session() {
         let mut bounds = SequenceBounds::default();
-        bounds.record_bound(MonotonicMs::ZERO, &create_copy(9, 1, 9));
+        bounds.record_bound(MonotonicMs::ZERO, &create_copy(9, 1, 9), |_| true);
         for sequence in 10..10 + 2 * MAX_BOUND_COUNT as u64 {
-            bounds.record_bound(MonotonicMs::ZERO, &create_copy(sequence, 2, 1));
+            bounds.record_bound(MonotonicMs::ZERO, &create_copy(sequence, 2, 1), |_| true);
         }
         assert!(bounds.bounds.len() <= MAX_BOUND_COUNT);
         assert!(!bounds.may_skip_from(&create_copy(9, 3, 0), 0));

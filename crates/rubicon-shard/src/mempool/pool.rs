@@ -6,7 +6,7 @@ use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{Address, Hash, Limits, MonotonicMs};
 
 use super::{
-    candidate::{Candidate, Chunk, ConnectionId, Rejection, SubmissionId},
+    candidate::{Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId},
     flush::{FlushSchedule, Step},
     funds::{Coverage, Funding},
     queue::{Allowance, FullFlag, Queue},
@@ -194,15 +194,20 @@ impl<X> Mempool<X> {
     }
 
     /// Makes the `min_next_sequence` of each candidate of `chunk` apply to its copies on other sessions.
-    pub fn record_bounds(&mut self, now: Now, chunk: &Chunk<X>) {
+    /// Call it for every chunk, also one that is refused.
+    pub fn record_bounds(
+        &mut self,
+        now: Now,
+        chunk: &Chunk<X>,
+        is_open: impl Fn(SessionId) -> bool,
+    ) {
         for candidate in &chunk.candidates {
-            (self.senders.totals.bounds).record_bound(now.monotonic_ms, candidate);
+            (self.senders.totals.bounds).record_bound(now.monotonic_ms, candidate, &is_open);
         }
     }
 
     /// Queues `chunk`, which arrived on `connection`.
     pub fn push_chunk(&mut self, now: Now, connection: ConnectionId, chunk: Chunk<X>) {
-        self.record_bounds(now, &chunk);
         if now.monotonic_ms < self.started_ms + REPLAY_WINDOW_MS {
             (chunk.candidates.iter())
                 .for_each(|candidate| self.senders.expect_external(&candidate.summary));
