@@ -15,6 +15,8 @@ pub const RECENT_BLOCK_COUNT: usize =
     (OUTCOME_WINDOW_MS / TICK_MS) as usize + 2 * MAX_UNFINALIZED_BLOCKS;
 /// A stopped shard keeps nothing after this many master blocks, of which a tick has up to four.
 const MAX_STOPPED_MASTER_BLOCKS: u64 = 4 * OUTCOME_WINDOW_MS / TICK_MS;
+/// The recent blocks take at most this many disk budgets, so that no load can fill a disk with them.
+const MAX_BUDGET_COUNT: u64 = 8;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The oldest segment with a part of the shard's recent blocks, or of their master blocks.
@@ -41,7 +43,12 @@ pub(crate) async fn keep_recent_blocks(
         let shards = shard_watch.borrow().clone();
         let segments =
             (shards.values()).filter_map(|shard| find_needed_segment(shard, block_count));
-        store.retain_recent_segments(segments.min().filter(|_| has_space).unwrap_or(u64::MAX));
+        let max_bytes = store.budget_bytes().saturating_mul(MAX_BUDGET_COUNT);
+        let first_segment = segments.min().filter(|_| has_space).and_then(|segment| {
+            (segment.max(store.first_segment())..)
+                .find(|&segment| store.count_bytes_from(segment) <= max_bytes)
+        });
+        store.retain_recent_segments(first_segment.unwrap_or(u64::MAX));
         process.runtime.sleep(POLL_INTERVAL).await;
     }
 }
