@@ -22,4 +22,4 @@ Those five rows cannot start by themselves: `[x, x, x + D]` with one validator d
 **No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it, unless [another process kept running](core-3-running-clocks-ignored.md). The responses are
 then those of a shorter stop with right clocks, which must resume. The later correction looks like a wrong step, which chain time must not follow.
 
-**Tests.** `recovery_continues_the_chain_clock_of_the_same_boot`, `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.
+**Tests.** `recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock`, `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.

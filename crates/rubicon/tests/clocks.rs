@@ -121,18 +121,20 @@ fn payments_settle_at_the_true_time_through_clock_steps_and_restarts() {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn recovery_continues_the_chain_clock_of_the_same_boot() {
+fn recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock() {
     let temporary = TempDir::new().unwrap();
     let cluster = start_cluster(temporary.path());
     let supervisor = &cluster.supervisor;
     let deployment = supervisor.deployment();
-    settle_payment(supervisor);
-    set_clock_offsets(supervisor, 600_000);
     let validator = deployment.topology.find_consensus_node(0).unwrap();
-    wait_for_reported_offset(supervisor, validator, 600_000);
-    supervisor.stop_all().unwrap();
-    run_command(&deployment.directory, "recover resume");
-    supervisor.start_all().unwrap();
-    supervisor.wait_until_ready(TIMEOUT).unwrap();
-    settle_payment(supervisor);
+    for (offset_ms, expected_ms) in [(-600_000, -600_000), (600_000, 0)] {
+        settle_payment(supervisor);
+        set_clock_offsets(supervisor, offset_ms);
+        wait_for_reported_offset(supervisor, validator, offset_ms);
+        supervisor.stop_all().unwrap();
+        run_command(&deployment.directory, "recover resume");
+        supervisor.start_all().unwrap();
+        supervisor.wait_until_ready(TIMEOUT).unwrap();
+        wait_for_reported_offset(supervisor, validator, expected_ms);
+    }
 }

@@ -18,7 +18,7 @@ use rubicon_master::compute_quorum;
 use rubicon_network::{Channel, Requests};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{NodeId, Role, decode, encode};
+use rubicon_types::{NodeId, Role, StartReason, decode, encode};
 
 use crate::{chain::Chain, committed::CommittedChain, machine::Event, refresh::has_recent_head};
 pub use record::ClockRecord;
@@ -113,14 +113,33 @@ impl Clock {
         let shifted_wall_clock_us =
             (self.previous_record).map(|record| wall_clock_us.saturating_add(record.lead_us));
         let running = self.running_clocks.lock().clone().unwrap_or_default();
+        // The record may be from a backup, and a recovery's plan judges expiry by the wall clock.
+        let min_previous_us = if self.is_recovering() {
+            wall_clock_us
+        } else {
+            i64::MIN
+        };
         LocalTimes {
             wall_clock_us,
             previous_clock_us: (self.read_previous_clock_us())
-                .or_else(|| running.select_clock_us(shifted_wall_clock_us)),
+                .or_else(|| running.select_clock_us(shifted_wall_clock_us))
+                .map(|offset_us| offset_us.max(min_previous_us)),
             collator_clock_us: running.collator_us,
             last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),
             is_confirmed: self.store.as_ref().is_some_and(Store::is_clock_confirmed),
         }
+    }
+
+    /// Whether the head precedes the first block of a recovery's epoch.
+    fn is_recovering(&self) -> bool {
+        let head_epoch = self.chain.get_head().state.config.epoch;
+        (self
+            .chain
+            .node
+            .members
+            .finality
+            .iter_starts_after(head_epoch))
+        .any(|approved| approved.start.reason == StartReason::Recovery)
     }
 
     /// The offset of the previous run's chain clock, if that run was in this boot.
