@@ -12,6 +12,9 @@ virtual machines of four moved the other validators back.
 back by over 1 s only with a quorum, in which the local wall clock counts, so the frozen half steps forward. A Byzantine validator is one wrong clock.
 A recovery used to drop the clock record with the store, and now copies it.
 
+In one run of ten, the late payment was then `refused` as `expiring`: a gateway is ready once any shard advances, but only a final block of the payer's shard proves an expiry. The gateway now
+resends a single submission twice before it gives that answer, which takes 2.4 s (`single_submission_is_sent_three_times_while_it_is_refused_as_expiring`).
+
 **Cost.** If all validators restart while one of four is down and another has a wrong clock, the chain waits for the correction. A validator that set its clock with a wrong
 quorum just before the others were corrected does not count either, until they run. Five rows of `start_needs_an_honest_running_clock_or_a_quorum` expected a start without
 an agreeing quorum, and now have one.

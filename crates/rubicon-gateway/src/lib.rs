@@ -21,7 +21,7 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use rubicon_client::{
     Client, ClientError,
-    proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
+    proto::{ChainInfo, PaymentLocator, PaymentResult, Reason, WaitLevel},
 };
 use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
@@ -35,6 +35,9 @@ pub use config::GatewayConfig;
 pub use rubicon_listener::TlsConfig;
 
 const STATUS_AFTER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a single submission is repeated while it is refused as `expiring`. Its shard's next
+/// final block proves the expiry.
+const MAX_EXPIRING_RESENDS: usize = 2;
 
 /// A gateway cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -134,12 +137,15 @@ impl Gateway {
         let (caller, mut answer) = (Caller::current(), None);
         self.0.unexecuted.lock().add_payment(payment);
         let submission = async {
-            let result = answer.insert(
-                self.0
-                    .multiplexer
-                    .submit_payment(payment, caller.id())
-                    .await?,
-            );
+            let submit = || self.0.multiplexer.submit_payment(payment, caller.id());
+            let mut result = submit().await?;
+            for _ in 0..MAX_EXPIRING_RESENDS {
+                if result.reason() == Reason::Expiring {
+                    tokio::time::sleep(Duration::from_millis(2 * rubicon_types::TICK_MS)).await;
+                    result = submit().await?;
+                }
+            }
+            let result = answer.insert(result);
             self.0.unexecuted.lock().record_result(payment.id(), result);
             if wait_level == WaitLevel::Settled {
                 *result = client.wait_for_settlement(payment, result.clone()).await;

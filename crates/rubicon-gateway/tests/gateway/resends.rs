@@ -1,7 +1,8 @@
 //! Payments that are sent more than once, by the gateway or by its clients.
 
 use rubicon_client::proto::{
-    PaymentStatus, SubmitPaymentRequest, SubmitRequest, rubicon_client::RubiconClient,
+    PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
+    rubicon_client::RubiconClient,
 };
 use rubicon_gateway::GatewayConfig;
 use rubicon_ledger::{MAX_TRANSFERS, SignedPayment};
@@ -113,4 +114,35 @@ async fn resends_to_a_stalled_recipient_block_no_other_payment() {
     }
     let result = wait_for(start_submission(&healthy)).await.unwrap().unwrap();
     assert_eq!(result.get_ref().status(), PaymentStatus::Settled);
+}
+
+#[tokio::test]
+async fn single_submission_is_sent_three_times_while_it_is_refused_as_expiring() {
+    let (chain_info, [owner, _]) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let mut stub = RubiconClient::connect(format!("http://{address}"))
+        .await
+        .unwrap();
+    let call = stub.submit_payment(SubmitPaymentRequest {
+        payment: create_payment(0).as_bytes().clone(),
+        ..Default::default()
+    });
+    let refuse_copies = async {
+        let (mut requests, responder) = owner.submissions.accept_call().await;
+        for index in 0..3 {
+            read_payments(&mut requests, 1).await;
+            let results = vec![PaymentResult {
+                index,
+                ..PaymentResult::from_refusal(Reason::Expiring)
+            }];
+            let response = SubmitResponse {
+                results,
+                ..SubmitResponse::default()
+            };
+            responder.send(Ok(response)).unwrap();
+        }
+        (requests, responder)
+    };
+    let (result, _stream) = wait_for(async { tokio::join!(call, refuse_copies) }).await;
+    assert_eq!(result.unwrap().get_ref().reason(), Reason::Expiring);
 }
