@@ -14,7 +14,11 @@
 
 ## Design for protocol version 4
 
-None of this is implemented. A start names its parent, but commits neither to the parent's ancestors nor to what it undoes. A version 4 start
+This design was not implemented. Smaller fixes without a new version replaced most of it: [known-23](operations-8-start-ahead-of-the-archive.md),
+[suspected-4](suspected-4-unlisted-receipt.md), [suspected-5](suspected-5-void-payment-resent.md), [the list](known-11-edited-payment-list.md) and [the empty log](known-12-empty-log.md).
+No field of a start can tell two applications of one plan apart, because both have the same signed bytes.
+
+A start names its parent, but commits neither to the parent's ancestors nor to what it undoes. A version 4 start
 appends these fields, and its id covers them. `config.protocol_version` selects the encoding.
 
 | Field | Rule | Fixes |

@@ -279,7 +279,7 @@ pub(crate) fn read_ancestors(store_directory: &Path) -> Result<Vec<BlockSummary>
 /// Creates a store on an empty `disk`. Nothing else uses the disk, so snapshots have no rate limit.
 pub(crate) fn create_store(
     runtime: &Runtime,
-    disk: FileDisk,
+    disk: impl Into<Arc<FileDisk>>,
     genesis: &Genesis,
     budget_bytes: u64,
 ) -> Result<Store> {
@@ -290,7 +290,7 @@ pub(crate) fn create_store(
     };
     Ok(Store::open(
         runtime.clone(),
-        Arc::new(disk),
+        disk.into(),
         genesis.compute_chain_id(),
         config,
     )?

@@ -5,7 +5,7 @@
 //! every quorum of approvals includes an honest validator that has logged each final block's.
 //! Simplex notarizes only descendants of a final block in higher views, so none is dropped.
 
-use std::{cmp::Reverse, collections::BTreeMap, fs, iter, path::Path, sync::Arc};
+use std::{cmp::Reverse, collections::BTreeMap, fs, iter, path::Path, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
@@ -30,6 +30,8 @@ use crate::{
 const LAST_BLOCKS_FILE: &str = "last_blocks";
 /// The final blocks that a plan includes. A process that lags by more syncs from its peers.
 const FINAL_BLOCK_COUNT: u64 = 16;
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The certificate of the new epoch's parent, and the blocks up to that parent, oldest first.
 type LastBlocks = (QuorumCertificate, Vec<MasterBlock>);
@@ -244,19 +246,32 @@ impl Plan {
         config: &NodeConfig,
         access: impl AsyncFnOnce(&Store) -> Result<()>,
     ) -> Result<()> {
-        let disk = FileDisk::open(&config.data_directory)?;
+        let disk = Arc::new(FileDisk::open(&config.data_directory)?);
         let store = create_store(
             runtime,
-            disk,
+            disk.clone(),
             &self.deployment.genesis,
             config.disk_budget_bytes(),
         )?;
         // It releases no segment, so nothing is pruned.
-        let _pruner = store.register_pruner("upgrade");
+        let pruner = store.register_pruner("upgrade");
         let result = access(&store).await;
         store.close().await?;
+        drop((store, pruner));
+        release_disk(runtime, disk).await?;
         result
     }
+}
+
+/// Returns once the directory is unlocked. The tasks of a closed store hold `disk` until they end.
+async fn release_disk(runtime: &Runtime, disk: Arc<FileDisk>) -> Result<()> {
+    let wait_for_tasks = async {
+        while Arc::strong_count(&disk) > 1 {
+            runtime.sleep(RELEASE_POLL_INTERVAL).await;
+        }
+    };
+    (runtime.timeout(RELEASE_TIMEOUT, wait_for_tasks).await)
+        .with_context(|| format!("a closed store still holds {disk:?} after {RELEASE_TIMEOUT:?}"))
 }
 
 async fn open_local_logs<A: Application>(
@@ -318,5 +333,28 @@ fn get_proposal(certificate: &QuorumCertificate) -> Option<Proposal> {
     match certificate.subject {
         VoteSubject::Notarize(proposal) | VoteSubject::Finalize(proposal) => Some(proposal),
         VoteSubject::Nullify(_) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_runtime::RuntimeConfig;
+
+    use super::*;
+
+    #[test]
+    fn directory_is_unlocked_only_after_its_last_user_ends() {
+        let directory = tempfile::tempdir().unwrap();
+        let result = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+            let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+            let (held_disk, delay) = (disk.clone(), runtime.clone());
+            runtime.spawn("store_task", async move {
+                delay.sleep(Duration::from_millis(50)).await;
+                drop(held_disk);
+            });
+            release_disk(&runtime, disk).await.unwrap();
+            FileDisk::open(directory.path()).unwrap();
+        });
+        result.unwrap();
     }
 }
