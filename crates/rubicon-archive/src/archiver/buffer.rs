@@ -45,16 +45,17 @@ pub(super) struct Buffer {
 
 impl Buffer {
     /// Creates an empty buffer after `progress`. It is due soon, even if the chain is idle, if a
-    /// shard lacks a snapshot or the archiver `is_unready`.
+    /// shard lacks a snapshot, the archiver `is_unready`, or the archive has no block to witness.
     pub fn new(progress: ArchiveProgress, is_unready: bool, now_us: MonotonicUs) -> Self {
         let lacks_snapshot = progress.iter_unrestorable_shards().next().is_some();
+        let is_urgent = lacks_snapshot || is_unready || progress.master_height == 0;
         Self {
             progress,
             master_entries: Vec::new(),
             shard_entries: BTreeMap::new(),
             master_block_count: 0,
             byte_count: 0,
-            deadline_us: (lacks_snapshot || is_unready).then_some(now_us + MAX_DELAY_US),
+            deadline_us: is_urgent.then_some(now_us + MAX_DELAY_US),
         }
     }
 

@@ -4,7 +4,7 @@ use std::{fs, time::Duration};
 
 use rubicon_archive::ArchiveError;
 use rubicon_network::{Channel, simulated::DeliveryKind};
-use rubicon_simulation::{ChainParameters, MemberChange, run_scenario};
+use rubicon_simulation::{ChainParameters, Fault, MemberChange, run_scenario};
 use rubicon_types::{Hash, Role, ShardSet};
 
 use super::{
@@ -81,10 +81,16 @@ fn idle_tick_of_three_shards_takes_under_200_bytes() {
         let height = reader.read_progress().await.unwrap()[0];
         assert!(height >= 195, "master height {height}");
         assert!(directory.list_objects("blocks").is_empty());
-        let [object] = &directory.list_objects("master")[..] else {
-            panic!("expected one object");
-        };
-        let byte_count = object.metadata().unwrap().len();
+        let objects = directory.list_objects("master");
+        assert_eq!(
+            objects.len(),
+            2,
+            "expected the first blocks, and then all others"
+        );
+        let byte_count: u64 = objects
+            .iter()
+            .map(|path| path.metadata().unwrap().len())
+            .sum();
         println!("{byte_count} bytes for {height} master blocks");
         assert!(byte_count < 200 * height);
         assert_blocks_match(cluster, &reader, height).await;
@@ -273,5 +279,28 @@ fn copy_without_the_start_of_a_reconfiguration_keeps_its_tip() {
         let name = format!("epoch-{}/start", tip.summary.epoch);
         fs::remove_file(&directory.list_objects(&name)[0]).unwrap();
         assert_eq!(read_tip().await, tip);
+    });
+}
+
+#[test]
+fn idle_new_chain_resumes_after_a_long_stop() {
+    let directory = ArchiveDirectory::new();
+    let parameters = ChainParameters {
+        history_roles: vec![Role::Archiver { shards: None }],
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(30, 30_000).await;
+        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
+        cluster
+            .inject_fault(&cluster.chain.list_nodes(), Fault::Kill, 70_000)
+            .await;
+        directory.start_archiver(cluster, 0);
+        let start_ms = cluster.runtime.now_ms();
+        let has_resumed = || cluster.get_master_state().time_ms > start_ms;
+        cluster
+            .wait_until("the chain resumes", 30_000, has_resumed)
+            .await;
     });
 }

@@ -3,8 +3,8 @@
 use rubicon_consensus::decode_vote;
 use rubicon_master::VoteSubject;
 use rubicon_network::Channel;
-use rubicon_simulation::{ArchiveDirectory, ChainParameters, Fault, Traffic, run_scenario};
-use rubicon_types::{Role, TICK_MS};
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_types::TICK_MS;
 
 use super::resumes_within;
 use crate::{SOURCE, slow_restarts::measure_resumption, warm_up};
@@ -25,30 +25,6 @@ fn two_wiped_validators_rejoin_while_the_others_restart() {
         assert!(
             resumes_within(cluster, 30_000).await,
             "no master block in 30 s after two validators were wiped"
-        );
-    });
-}
-
-/// known-25: an archiver writes nothing for an idle chain's first 512 master blocks.
-#[test]
-#[should_panic(expected = "an idle new chain with a running archiver has not resumed")]
-fn idle_new_chain_resumes_after_a_long_stop() {
-    let directory = ArchiveDirectory::new();
-    let parameters = ChainParameters {
-        history_roles: vec![Role::Archiver { shards: None }],
-        ..ChainParameters::default()
-    };
-    run_scenario(1, parameters, async |cluster| {
-        directory.start_archiver(cluster, 0);
-        cluster.wait_for_blocks(30, 30_000).await;
-        cluster.kill_node(cluster.chain.topology.list_archivers()[0]);
-        cluster
-            .inject_fault(&cluster.chain.list_nodes(), Fault::Kill, 70_000)
-            .await;
-        directory.start_archiver(cluster, 0);
-        assert!(
-            resumes_within(cluster, 30_000).await,
-            "an idle new chain with a running archiver has not resumed after 30 s"
         );
     });
 }
