@@ -6,6 +6,7 @@
 
 **Cause.** Both cases have a start that only the backup has, and blocks above its parent that only the archive has.
 
-**Fix.** The side with the later chain time is the chain. The error names both cases. This has no cost.
+**Fix.** A start that `recover` has applied on this machine is accepted. Otherwise the error names both cases.
+Our first fix compared chain times, which caused [resends-4](resends-4-archive-of-a-drill.md).
 
 **Test.** `backup_of_a_recovered_chain_is_restored_after_an_older_one_with_dropped_blocks`.

@@ -6,8 +6,8 @@
 
 **Cause.** The command compared only the epoch starts that both archives have, and blocks at equal heights of one epoch.
 
-**Fix.** It refuses a start that the archive lacks if that would drop the archive's newest block, unless the backup has that block or a later one. An archive that is only older still takes the backup.
+**Fix.** It refuses a start that the archive lacks if that would drop the archive's newest block, unless the backup has that block too, or the machine has applied that start. An archive that is only older still takes the backup.
 
-**Cost.** None. The first version ignored times, which caused [exports-1](exports-1-order-of-backups.md).
+**Cost.** None. The first version had no exception for applied starts, which caused [exports-1](exports-1-order-of-backups.md).
 
 **Test.** `backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had`.

@@ -36,16 +36,22 @@ fn parse_epoch(name: &str) -> Option<u32> {
 
 impl Archive {
     /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
-    /// is missing or older here. It writes nothing if `backup` holds another branch.
+    /// is missing or older here. It writes nothing if `backup` holds another branch, or a start
+    /// that would drop blocks which only this archive has, unless that is among `applied_starts`.
     /// An object whose name or heights are taken here gets a unique name. Idempotent.
-    pub async fn restore_backup(&self, backup: &Self) -> Result<RestoreReport> {
+    pub async fn restore_backup(
+        &self,
+        backup: &Self,
+        applied_starts: &[ApprovedEpochStart],
+    ) -> Result<RestoreReport> {
         let listing = backup.get_store()?.list(None);
         let mut names: Vec<_> = (listing.map_ok(|object| object.location.to_string()))
             .try_collect()
             .await?;
         names.sort_unstable();
         for name in names.iter().filter(|name| name.ends_with("/start")) {
-            self.compare_epoch_start(backup, name).await?;
+            self.compare_epoch_start(backup, name, applied_starts)
+                .await?;
         }
         for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch(name))) {
             self.compare_master_blocks(backup, epoch).await?;
@@ -64,20 +70,31 @@ impl Archive {
         Ok(report)
     }
 
-    async fn compare_epoch_start(&self, backup: &Self, name: &str) -> Result<()> {
+    async fn compare_epoch_start(
+        &self,
+        backup: &Self,
+        name: &str,
+        applied_starts: &[ApprovedEpochStart],
+    ) -> Result<()> {
         let own = ignore_invalid(self.read_value::<ApprovedEpochStart>(name).await)?;
         let other = ignore_invalid(backup.read_value::<ApprovedEpochStart>(name).await)?;
         match (own, other) {
             (Some(own), Some(other)) if own.start != other.start => Err(ArchiveError::Conflict(
                 format!("the backup's {name} is another epoch start"),
             )),
-            (None, Some(other)) => self.check_added_start(backup, &other.start).await,
+            (None, Some(other))
+                if applied_starts
+                    .iter()
+                    .all(|applied| applied.start != other.start) =>
+            {
+                self.check_added_start(backup, &other.start).await
+            }
             _ => Ok(()),
         }
     }
 
-    /// Fails if `start` would drop the newest block of this archive, and `backup` neither has that
-    /// block nor a later one. The chain may then have continued without `start`.
+    /// Fails if `start` would drop the newest block of this archive, and `backup` lacks that block.
+    /// The chain may then have continued without `start`.
     async fn check_added_start(&self, backup: &Self, start: &EpochStart) -> Result<()> {
         let Some((epoch, tip)) = self.read_newest_state().await? else {
             return Ok(());
@@ -90,16 +107,13 @@ impl Archive {
             Default::default(),
         );
         let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
-        if ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some()
-            || (backup.read_newest_state().await?)
-                .is_some_and(|(_, other)| other.time_ms > tip.time_ms)
-        {
+        if ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some() {
             return Ok(());
         }
         Err(ArchiveError::Conflict(format!(
             "the backup's epoch {} starts after master block {}, but epoch {} of the archive continues \
-             to {} and is newer, so nothing was restored. If the chain has not taken that start, use a \
-             backup from before it. Otherwise restore this backup first, into an empty archive",
+             to {} and this machine has not applied that start, so nothing was restored. \
+             If the chain has not taken it, use a backup from before it. Otherwise restore this backup first, into an empty archive",
             start.config.epoch, start.parent_height, tip.config.epoch, tip.height
         )))
     }

@@ -26,11 +26,17 @@ use crate::{
 pub(crate) const APPROVALS_DIRECTORY: &str = "approvals";
 
 /// The record of the chain's epoch starts up to the last recovery that was applied on this machine.
-fn get_applied_starts_path(deployment: &Deployment) -> PathBuf {
-    deployment
-        .directory
-        .join(APPROVALS_DIRECTORY)
-        .join("applied_starts.json")
+fn get_applied_starts_path(deployment_directory: &Path) -> PathBuf {
+    (deployment_directory.join(APPROVALS_DIRECTORY)).join("applied_starts.json")
+}
+
+/// The unverified epoch starts up to the last recovery that was applied in `deployment_directory`.
+pub fn read_applied_starts(deployment_directory: &Path) -> Result<Vec<ApprovedEpochStart>> {
+    let path = get_applied_starts_path(deployment_directory);
+    match path.exists() {
+        true => files::read_json(&path),
+        false => Ok(Vec::new()),
+    }
 }
 
 /// Adds the recorded starts to `finality`. They may have no other source after a second disaster.
@@ -38,11 +44,8 @@ pub(crate) fn add_applied_starts(
     deployment: &Deployment,
     finality: &FinalityVerifier,
 ) -> Result<()> {
-    let path = get_applied_starts_path(deployment);
-    if !path.exists() {
-        return Ok(());
-    }
-    (finality.add_epoch_starts(&files::read_json::<Vec<_>>(&path)?))
+    let path = get_applied_starts_path(&deployment.directory);
+    (finality.add_epoch_starts(&read_applied_starts(&deployment.directory)?))
         .with_context(|| format!("in {}", path.display()))
 }
 
@@ -56,7 +59,7 @@ pub(crate) fn record_applied_starts(
     finality.add_epoch_starts(starts)?;
     add_applied_starts(deployment, &finality).context("this machine follows another plan")?;
     files::write_json(
-        &get_applied_starts_path(deployment),
+        &get_applied_starts_path(&deployment.directory),
         &finality.list_epoch_starts(),
     )?;
     let path = get_signed_start_path(deployment, epoch);

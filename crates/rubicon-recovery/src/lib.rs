@@ -25,7 +25,7 @@ mod sources;
 mod survey;
 mod upgrade;
 
-pub use approval::read_validator_keys;
+pub use approval::{read_applied_starts, read_validator_keys};
 pub use commands::{RecoverCommand, UpgradeCommand};
 pub use loss::Loss;
 pub use plan::Plan;

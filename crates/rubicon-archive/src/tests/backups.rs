@@ -113,7 +113,7 @@ async fn version_0_5_0_finds_written_and_restored_blocks() {
     }
     restored
         .archive()
-        .restore_backup(written.archive())
+        .restore_backup(written.archive(), &[])
         .await
         .unwrap();
     for archive in [written.archive(), restored.archive()] {
@@ -150,7 +150,7 @@ async fn legacy_backup_is_restored_into_a_legacy_refill_with_the_same_names() {
     for expected in [(2, 0, 1), (0, 2, 1)] {
         let report = refilled
             .archive()
-            .restore_backup(backup.archive())
+            .restore_backup(backup.archive(), &[])
             .await
             .unwrap();
         assert_eq!(
@@ -171,7 +171,7 @@ async fn legacy_backup_is_restored_into_a_legacy_refill_with_the_same_names() {
         .unwrap();
     refilled
         .archive()
-        .restore_backup(backup.archive())
+        .restore_backup(backup.archive(), &[])
         .await
         .unwrap();
     assert_eq!(refilled.read_progress().await, Ok(vec![9]));
@@ -188,7 +188,7 @@ async fn newer_backup_advances_the_marker_of_an_older_one() {
             .unwrap();
         restored
             .archive()
-            .restore_backup(backup.archive())
+            .restore_backup(backup.archive(), &[])
             .await
             .unwrap();
         assert_eq!(restored.read_progress().await, Ok(vec![height]));
@@ -217,7 +217,10 @@ async fn backup_of_another_branch_is_refused() {
             append_blocks(&backup, 1, &original[..block_count])
                 .await
                 .unwrap();
-            let result = refilled.archive().restore_backup(backup.archive()).await;
+            let result = refilled
+                .archive()
+                .restore_backup(backup.archive(), &[])
+                .await;
             assert_eq!(result.is_ok(), is_accepted, "{result:?}");
             let stream = Stream::new(refilled.archive(), 1, MASTER_STREAM);
             assert_eq!(stream.list_names(1).await.unwrap().len(), 2);
@@ -242,7 +245,7 @@ async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had()
         append_blocks(&live, 1, &blocks[..archived_count])
             .await
             .unwrap();
-        let result = live.archive().restore_backup(backup.archive()).await;
+        let result = live.archive().restore_backup(backup.archive(), &[]).await;
         assert_eq!(result.is_ok(), is_accepted, "{result:?}");
         let tip = live.read_tip(false).await.unwrap().unwrap();
         assert_eq!(tip.summary.height, if is_accepted { 4 } else { 9 });
@@ -268,7 +271,20 @@ async fn backup_of_a_recovered_chain_is_restored_after_an_older_one_with_dropped
     add_recovery(&newer, &blocks[3], Vec::new());
     newer.write_epoch_starts(0).await.unwrap();
     append_blocks(&newer, 2, &recovered).await.unwrap();
-    let report = restored.archive().restore_backup(newer.archive()).await;
+    // The archive of a drill looks the same, but no machine of the chain has applied its start.
+    let result = restored
+        .archive()
+        .restore_backup(newer.archive(), &[])
+        .await;
+    assert!(
+        matches!(result, Err(ArchiveError::Conflict(_))),
+        "{result:?}"
+    );
+    let applied_starts = newer.verifier().list_epoch_starts();
+    let report = restored
+        .archive()
+        .restore_backup(newer.archive(), &applied_starts)
+        .await;
     assert_eq!(report.unwrap().added_count, 2);
 }
 

@@ -6,6 +6,7 @@ use anstream::{eprintln, println};
 use anyhow::{Context, ensure};
 use rubicon_archive::{Archive, ArchiveConfig};
 use rubicon_node::{NodeConfig, read_genesis};
+use rubicon_recovery::read_applied_starts;
 
 /// The arguments of `rubicon restore-archive`.
 #[derive(clap::Args)]
@@ -33,7 +34,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     let backup = Archive::open(&ArchiveConfig::Directory(directory), chain_id)?;
     let archive = Archive::open(&archive_config, chain_id)?;
-    let report = archive.restore_backup(&backup).await?;
+    let applied_starts = read_applied_starts(&config.genesis_file.with_file_name(""))?;
+    let report = archive.restore_backup(&backup, &applied_starts).await?;
     println!(
         "Added {} objects; the archive already had {}. Restart an archiver to check it.",
         report.added_count, report.existing_count
