@@ -17,6 +17,8 @@ pub const RECENT_BLOCK_COUNT: usize =
 const MAX_STOPPED_MASTER_BLOCKS: u64 = 4 * OUTCOME_WINDOW_MS / TICK_MS;
 /// The recent blocks take at most this many disk budgets, so that no load can fill a disk with them.
 const MAX_BUDGET_COUNT: u64 = 8;
+/// The same with an archive, whose outages need that space too.
+const MAX_BUDGET_COUNT_WITH_ARCHIVE: u64 = 2;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The oldest segment with a part of the shard's recent blocks, or of their master blocks.
@@ -38,12 +40,16 @@ pub(crate) async fn keep_recent_blocks(
     block_count: usize,
 ) {
     let store = &process.store;
+    let budget_count = match process.has_archive {
+        true => MAX_BUDGET_COUNT_WITH_ARCHIVE,
+        false => MAX_BUDGET_COUNT,
+    };
     loop {
         let has_space = store.read_free_bytes().await >= store.budget_bytes().saturating_mul(2);
         let shards = shard_watch.borrow().clone();
         let segments =
             (shards.values()).filter_map(|shard| find_needed_segment(shard, block_count));
-        let max_bytes = store.budget_bytes().saturating_mul(MAX_BUDGET_COUNT);
+        let max_bytes = store.budget_bytes().saturating_mul(budget_count);
         let first_segment = segments.min().filter(|_| has_space).and_then(|segment| {
             (segment.max(store.first_segment())..)
                 .find(|&segment| store.count_bytes_from(segment) <= max_bytes)
