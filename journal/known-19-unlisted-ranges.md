@@ -7,9 +7,10 @@
 **Cause.** Clients decided settlement from headers, which list 128 ranges.
 
 **Fix.** While a header omits ranges, a client fetches one settlement proof per block, and decides its waiting credits by the position in it.
-A proof exists only once its recipients have their credits, so a client with several payments asks about an address that nobody has paid. Servers of 0.5.0 answer that too.
+A proof exists only once its recipients have their credits, so a waiting client asks about an address that nobody has paid. Servers of 0.5.0 answer that too.
 
 An independent model then showed (ranges-3) that after a bounce every such proof ended at the same old block. The probe now names the newest segment.
+It also showed (ranges-5) that a gateway sent one probe per waiting request, which delayed other proofs by 4 s. A client's waiting payments now share one. Only that script tests it.
 
 **Cost.** A response of up to 250 KB per block and waiting client, only while over 128 ranges are open.
 

@@ -60,6 +60,7 @@ struct ClientState {
 pub(crate) struct CallLimits {
     pub lookups: Semaphore,
     pub settlements: Semaphore,
+    pub last_probe: crate::settlement::SharedProbe,
 }
 
 impl Default for CallLimits {
@@ -67,6 +68,7 @@ impl Default for CallLimits {
         Self {
             lookups: Semaphore::new(16),
             settlements: Semaphore::new(16),
+            last_probe: Default::default(),
         }
     }
 }

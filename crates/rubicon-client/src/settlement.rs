@@ -9,7 +9,7 @@ use futures::{
 };
 use rubicon_ledger::SignedPayment;
 use rubicon_master::MasterState;
-use rubicon_types::{CreditSet, ShardId, decode, encode};
+use rubicon_types::{CreditSet, Header, ShardId, decode, encode};
 use tokio::time::timeout;
 
 use crate::{
@@ -30,8 +30,13 @@ enum QueryAnswer {
     /// The logical times that bounced, and the master height of their proof, unless that is pruned.
     Bounces(CreditQuery, Option<(Vec<u64>, u64)>),
     /// The result of [`CreditTracker::take_probe`].
-    Probe(ShardId, Result<Box<SettlementEvidence>, ClientError>),
+    Probe(ShardId, Result<Arc<SettlementEvidence>, Code>),
 }
+
+/// A shard's last probe, with the epoch and height of the header that caused it. All waiting
+/// payments of a client share it, so that their number adds no load.
+pub(crate) type SharedProbe =
+    tokio::sync::Mutex<Option<(u32, u64, Result<Arc<SettlementEvidence>, Code>)>>;
 
 /// Waits for the credits of debited payments, each with the caller's token `T`.
 pub(crate) struct Settler<T> {
@@ -45,6 +50,8 @@ pub(crate) struct Settler<T> {
     queries: FuturesUnordered<BoxFuture<'static, QueryAnswer>>,
     /// The newest restart epoch that was known when the tracked debits were proved.
     epoch: u32,
+    /// Whether it decides one payment by one master state, and so cannot wait for a later probe.
+    is_status_read: bool,
 }
 
 impl<T: Send + 'static> Settler<T> {
@@ -55,6 +62,7 @@ impl<T: Send + 'static> Settler<T> {
             states: None,
             queries: FuturesUnordered::new(),
             epoch: 0,
+            is_status_read: false,
             client,
         }
     }
@@ -138,9 +146,12 @@ impl<T: Send + 'static> Settler<T> {
         for entry in &state.shards {
             let queries = self.tracker.apply_header(&entry.header, entry.finalized_at);
             self.start_queries(queries);
-            if let Some(credits) = self.tracker.take_probe(&entry.header) {
-                let probe = answer_probe(self.client.clone(), entry.header.shard, credits);
-                self.queries.push(Box::pin(probe));
+            if let Some(credits) = self.tracker.take_probe(&entry.header, self.is_status_read) {
+                let client = self.client.clone();
+                self.queries.push(match self.is_status_read {
+                    true => Box::pin(answer_exact_probe(client, entry.header.shard, credits)),
+                    false => answer_shared_probe(client, &entry.header, credits),
+                });
             }
         }
     }
@@ -172,10 +183,40 @@ async fn answer_query(client: Client, query: CreditQuery) -> QueryAnswer {
     QueryAnswer::Bounces(query, proved)
 }
 
-async fn answer_probe(client: Client, shard: ShardId, credits: CreditSet) -> QueryAnswer {
+async fn fetch_probe(
+    client: &Client,
+    shard: ShardId,
+    credits: &CreditSet,
+) -> Result<Arc<SettlementEvidence>, Code> {
+    let result = client.fetch_settlement(shard, credits).await;
+    (result.map(|(evidence, _)| Arc::new(evidence))).map_err(|error| error.code)
+}
+
+async fn answer_exact_probe(client: Client, shard: ShardId, credits: CreditSet) -> QueryAnswer {
     let _permit = client.get_call_limits(shard).settlements.acquire().await;
-    let result = client.fetch_settlement(shard, &credits).await;
-    QueryAnswer::Probe(shard, result.map(|(evidence, _)| Box::new(evidence)))
+    QueryAnswer::Probe(shard, fetch_probe(&client, shard, &credits).await)
+}
+
+/// The probe runs in its own task, so that a caller that is not polled blocks no other.
+fn answer_shared_probe(
+    client: Client,
+    header: &Header,
+    credits: CreditSet,
+) -> BoxFuture<'static, QueryAnswer> {
+    let (shard, epoch, height) = (header.shard, header.epoch, header.height);
+    let task = tokio::spawn(async move {
+        let mut last_probe = client.get_call_limits(shard).last_probe.lock().await;
+        if let Some((last_epoch, last_height, result)) = &*last_probe
+            && *last_epoch == epoch
+            && *last_height >= height
+        {
+            return result.clone();
+        }
+        let result = fetch_probe(&client, shard, &credits).await;
+        *last_probe = Some((epoch, height, result.clone()));
+        result
+    });
+    Box::pin(async move { QueryAnswer::Probe(shard, task.await.unwrap_or(Err(Code::Unavailable))) })
 }
 
 impl Client {
@@ -218,6 +259,7 @@ impl Client {
             position.height = reported_height;
         }
         let mut settler = Settler::new(self.clone());
+        settler.is_status_read = true;
         settler.add_debit((), payment, decided.clone());
         // A state from before a recovery decides nothing.
         position = position.max(MasterPosition {
@@ -237,8 +279,8 @@ impl Client {
         let answer_queries = async {
             while let Some(answer) = settler.queries.next().await {
                 // Only `NOT_FOUND` says that a credit has yet to be executed.
-                if let QueryAnswer::Probe(_, Err(error)) = &answer
-                    && error.code != Code::NotFound
+                if let QueryAnswer::Probe(_, Err(code)) = &answer
+                    && *code != Code::NotFound
                 {
                     decided.set_reason(Reason::Unavailable);
                 }

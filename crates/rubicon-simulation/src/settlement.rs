@@ -24,7 +24,7 @@ impl Cluster {
                     self.runtime
                         .spawn("credit_query", self.clone().answer_query(query));
                 }
-                if let Some(set) = credits.take_probe(&entry.header) {
+                if let Some(set) = credits.take_probe(&entry.header, false) {
                     let probe = self.clone().answer_probe(entry.header.shard, set);
                     self.runtime.spawn("credit_probe", probe);
                 }

@@ -170,7 +170,8 @@ impl<T> CreditTracker<T> {
 
     /// If the applied `header` may hide executed credits, returns a set whose settlement proof ends
     /// with a position that shows them. Try once to fetch it, and call [`Self::apply_probe`].
-    pub fn take_probe(&mut self, header: &Header) -> Option<CreditSet> {
+    /// With `is_exact`, the set is that of one payment, and its proof is of no use to others.
+    pub fn take_probe(&mut self, header: &Header, is_exact: bool) -> Option<CreditSet> {
         let shard_count = self.destinations.len() as u8;
         let destination = &mut self.destinations[header.shard.index()];
         if header.progress.open_range_count as usize <= header.progress.oldest_ranges.len()
@@ -185,14 +186,14 @@ impl<T> CreditTracker<T> {
             .find(|(source, _)| source.get_key(u32::MAX) >= destination.read_to)
             .or_else(|| sources.clone().next_back())?;
         // A proof exists only once all of its recipients have their credits. So that one with a
-        // backlog delays no other payment, several payments use an address that nobody has paid.
-        let recipients = match self.debits.waiting.len() {
-            1 => {
+        // backlog delays no other payment, a probe otherwise uses an address that nobody has paid.
+        let recipients = match is_exact {
+            true => {
                 CreditQuery::new(header.shard, source, credits.clone())
                     .set
                     .recipients
             }
-            _ => Vec::from_iter(
+            false => Vec::from_iter(
                 std::iter::successors(Some(header.hash()), |hash| Some(Hash::of(&hash.0)))
                     .map(|hash| Address(hash.0))
                     .find(|address| address.shard(shard_count) == header.shard),
@@ -200,7 +201,7 @@ impl<T> CreditTracker<T> {
         };
         // After a bounce, a proof ends at the first block that has read its source. So the source is
         // the start of the newest segment, unless the shard may not have read that far.
-        let source = match self.debits.waiting.len() == 1 || destination.has_failed_probe {
+        let source = match is_exact || destination.has_failed_probe {
             true => source,
             false => SourceBlock {
                 master_height: header.master_ref,
@@ -212,6 +213,7 @@ impl<T> CreditTracker<T> {
         Some(CreditSet {
             source,
             recipients,
+            // A proof for an empty range would be accepted without a check of its position.
             lts: 0..1,
         })
     }
@@ -227,8 +229,7 @@ impl<T> CreditTracker<T> {
         let Some(SettlementEvidence { block, proof }) = evidence else {
             return Vec::new();
         };
-        let position = (proof.blocks.last().and_then(|last| last.position.as_ref()))
-            .filter(|position| position.hash() == block.header.position_hash);
+        let position = proof.blocks.last().and_then(|last| last.position.as_ref());
         let read_to = position.map_or(block.header.progress.executed_to, |position| {
             position.read_to
         });
