@@ -14,7 +14,8 @@ At first any session could, so a copy that had inherited the bound at the gatewa
 
 That still lost 43 payments in one of two recorded runs: the stream's gateway was cut off, and the copies took the other one. So the owner also remembers
 for 15 s that a sender's payments were ordered, and meanwhile holds a payment from another session that would skip a number without a bound.
-It holds instead of refusing, because a deliberate skip looks the same.
+It holds instead of refusing, because a deliberate skip looks the same. The first version remembered one session per sender,
+which a copy with an inherited bound took over (latest-1, found by an independent model).
 
 **Cost.** Such a deliberate skip waits for up to 15 s. Up to 8 MiB per shard, and a table entry per payment with a bound. A payment that is resent without its bound on a new connection, to give up
 its predecessor, gets `sequence_gap` for up to 60 s. Whoever has a payment's content can make that one payment strict.

@@ -27,13 +27,29 @@ struct Bound {
     expires_at_ms: MonotonicMs,
 }
 
+/// When a sender's last externals that could skip no number arrived.
+struct OrderedSender {
+    session: SessionId,
+    arrived_ms: MonotonicMs,
+    /// That of any other session. A copy that inherited its bound at a gateway has one of its own.
+    other_arrived_ms: Option<MonotonicMs>,
+}
+
+impl OrderedSender {
+    fn get_foreign_arrival_ms(&self, session: SessionId) -> Option<MonotonicMs> {
+        match self.session == session {
+            true => self.other_arrived_ms,
+            false => Some(self.arrived_ms),
+        }
+    }
+}
+
 /// The bounds of two sessions for each external that is in no final block, by the first bytes of its id.
 #[derive(Default)]
 pub(super) struct SequenceBounds {
     bounds: HashMap<u64, [Bound; 2]>,
     next_sweep_ms: MonotonicMs,
-    /// The session and arrival time of each sender's last external that could skip no number.
-    ordered_senders: HashMap<Address, (SessionId, MonotonicMs)>,
+    ordered_senders: HashMap<Address, OrderedSender>,
     next_sender_sweep_ms: MonotonicMs,
 }
 
@@ -136,12 +152,23 @@ impl SequenceBounds {
         }
         if now_ms >= self.next_sender_sweep_ms {
             self.next_sender_sweep_ms = now_ms + ORDERED_SENDER_WAIT_MS;
-            (self.ordered_senders).retain(|_, (_, at_ms)| now_ms < *at_ms + ORDERED_SENDER_WAIT_MS);
+            (self.ordered_senders)
+                .retain(|_, sender| now_ms < sender.arrived_ms + ORDERED_SENDER_WAIT_MS);
         }
         if self.ordered_senders.len() < MAX_ORDERED_SENDER_COUNT
             || self.ordered_senders.contains_key(&summary.sender)
         {
-            (self.ordered_senders).insert(summary.sender, (candidate.submission.session, now_ms));
+            let (session, previous) = (
+                candidate.submission.session,
+                self.ordered_senders.get(&summary.sender),
+            );
+            let sender = OrderedSender {
+                session,
+                arrived_ms: now_ms,
+                other_arrived_ms: previous
+                    .and_then(|sender| sender.get_foreign_arrival_ms(session)),
+            };
+            self.ordered_senders.insert(summary.sender, sender);
         }
     }
 
@@ -151,10 +178,10 @@ impl SequenceBounds {
     pub fn get_wait_start_ms<X>(&self, candidate: &Candidate<X>) -> MonotonicMs {
         let (summary, arrived_ms) = (&candidate.summary, candidate.arrived_ms);
         (self.ordered_senders.get(&summary.sender))
-            .filter(|(session, _)| *session != candidate.submission.session)
+            .and_then(|sender| sender.get_foreign_arrival_ms(candidate.submission.session))
             .filter(|_| summary.allows_gaps && candidate.min_next_sequence == 0)
-            .map_or(arrived_ms, |(_, ordered_ms)| {
-                arrived_ms.max(arrived_ms.min(*ordered_ms) + ORDERED_SENDER_WAIT_MS)
+            .map_or(arrived_ms, |ordered_ms| {
+                arrived_ms.max(arrived_ms.min(ordered_ms) + ORDERED_SENDER_WAIT_MS)
             })
     }
 
@@ -212,6 +239,20 @@ mod tests {
         assert!(may_skip_after(2, 3, 0));
         assert!(!may_skip_after(1, 9, 0) && !may_skip_after(2, 0, BOUND_LIFETIME_MS - 1));
         assert!(may_skip_after(2, 0, BOUND_LIFETIME_MS));
+    }
+
+    #[test]
+    fn copy_with_an_inherited_bound_does_not_exempt_its_session_from_the_wait() {
+        let mut bounds = SequenceBounds::default();
+        bounds.record_sender(&create_copy(5, 1, 5));
+        assert_eq!(
+            bounds.get_wait_start_ms(&create_copy(9, 1, 0)),
+            MonotonicMs::ZERO
+        );
+        bounds.record_sender(&create_copy(5, 2, 5));
+        bounds.record_sender(&create_copy(6, 2, 6));
+        let expected = MonotonicMs::from_origin(ORDERED_SENDER_WAIT_MS);
+        assert_eq!(bounds.get_wait_start_ms(&create_copy(9, 2, 0)), expected);
     }
 
     #[test]
