@@ -13,7 +13,7 @@ On cores that were shared with builds, the shard made no block for 47 s and for 
 
 **Cause.** The first block of the backlog took longer than a term. Each new term had a new window, and so tried the same size again.
 
-**Fix.** Each term that an owner has ended at the same height quarters the inbound budget of its next first block.
+**Fix.** Each term that an owner has ended at the same height quarters the inbound budget of its next first block. The workload then reached 4,096 ranges, with a longest gap of 2.1 s (one run, one validator).
 
 **Cost.** After such terms, whatever their cause, a long backlog starts at an eighth of the grant.
 
