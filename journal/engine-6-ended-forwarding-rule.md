@@ -10,7 +10,8 @@
 A header lists at most 64. That many make the state forget all edges of the shard, so redirecting thousands of accounts at once works too.
 
 An independent model then showed (ranges-2) that 64 accounts which forward to themselves, or any 64 changes per block, made the state forget the shard's edges in every block.
-A forward to the account itself is now no edge, and the shard's edges go only if half of the listed accounts were throttled.
+A forward to the account itself is now no edge, and the shard's edges go only if a listed account was throttled. Requiring half of them left omitted accounts throttled (latest-2).
+So whoever pays for 64 changes per block, one of them on a throttled account, can still clear a shard's edges.
 
 **Rejected.** Letting edges expire admits the whole offered load at each expiry.
 

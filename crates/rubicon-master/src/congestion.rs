@@ -284,7 +284,7 @@ fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
         .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
 }
 
-/// If `header` may have omitted some ended rules, and half of those that it lists were in `edges` or
+/// If `header` may have omitted some ended rules, and any that it lists was in `edges` or
 /// `other_edges`, all edges from its shard must be learned again.
 fn remove_ended_rules(
     edges: &mut BTreeMap<Address, Address>,
@@ -300,7 +300,7 @@ fn remove_ended_rules(
                 usize::from(edges.remove(from).is_some() || other_edges.contains_key(from));
         }
     }
-    if ended_count >= Progress::MAX_ENDED_RULES && known_count >= Progress::MAX_ENDED_RULES / 2 {
+    if ended_count >= Progress::MAX_ENDED_RULES && known_count > 0 {
         edges.retain(|from, _| from.shard(shard_count) != header.shard);
     }
 }

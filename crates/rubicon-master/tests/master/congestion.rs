@@ -260,8 +260,7 @@ fn ended_rule_lifts_the_throttle_of_its_account_or_of_its_whole_shard() {
     // Rules that never forwarded into the backlog say nothing about those that do.
     publish_progress(&mut chain, &[0], 0, &ended_rules);
     assert_eq!(list_throttled(&chain), [true, false, true]);
-    let edges = Vec::from_iter(ended_rules.iter().map(|(account, _)| (*account, 0)));
-    publish_progress(&mut chain, &[0], 0, &edges);
+    publish_progress(&mut chain, &[0], 0, &[(10, 0)]);
     publish_progress(&mut chain, &[0], 0, &ended_rules);
     assert_eq!(list_throttled(&chain), [true, false, false]);
 }
