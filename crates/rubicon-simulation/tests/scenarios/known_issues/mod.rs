@@ -1,5 +1,6 @@
 //! Expected failures for the README's known issues.
 
+mod admission;
 mod byzantine;
 mod clocks;
 mod committees;
