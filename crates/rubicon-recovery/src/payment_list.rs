@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_api::AtomicFile;
-use rubicon_engine::{ExternalSummary, ShardState};
+use rubicon_engine::{Executor, ExternalOf, ExternalSummary, ShardState};
 use rubicon_replica::BatchCodec;
 use rubicon_types::{EpochStart, Hash, ResendRule, ShardId};
 use serde_json::{Value, json};
@@ -74,15 +74,21 @@ impl DroppedHistory {
         }
         writer.commit()?;
         let plan = open_plan_store(sources, plan_directory)?;
+        let mut dropped =
+            Vec::from_iter(externals.iter().map(|(external, outcome)| DroppedExternal {
+                summary: ExternalSummary::new::<A>(external),
+                class: A::classify_outcome(*outcome),
+                next_sequence: 0,
+            }));
         for &shard in codecs.keys() {
             let state = read_plan_state(&plan, shard).await?;
-            for external in &mut externals {
-                if let Some(account) = state.get_final_account(&external.summary.sender) {
-                    external.next_sequence = A::summarize_account(account).next_sequence;
+            for (entry, (external, _)) in dropped.iter_mut().zip(&externals) {
+                if let Some(account) = state.get_final_account(&A::Executor::get_sender(external)) {
+                    entry.next_sequence = A::read_sender(account, external).next_sequence;
                 }
             }
         }
-        Ok(externals)
+        Ok(dropped)
     }
 
     /// Fails unless the list in `plan_directory` has every dropped payment that `sources` show.
@@ -216,7 +222,7 @@ async fn list_lines<A: Recoverable>(
     sources: &Sources<A>,
     codecs: &Codecs,
     dropped: &DroppedBlock,
-) -> Result<Vec<(Value, Option<DroppedExternal>)>> {
+) -> Result<Vec<(Value, Option<(ExternalOf<A>, u8)>)>> {
     let mut lines = Vec::new();
     if dropped.headers.is_none() {
         let line = json!({"block": {"master_height": dropped.height}, "lost_payment_count": null});
@@ -224,13 +230,9 @@ async fn list_lines<A: Recoverable>(
     }
     for header in dropped.iter_headers() {
         let location = json!({"master_height": dropped.height, "shard": header.shard, "height": header.height});
-        let describe_external = |external: &_, outcome| {
-            let result = DroppedExternal {
-                summary: ExternalSummary::new::<A>(external),
-                class: A::classify_outcome(outcome),
-                next_sequence: 0,
-            };
-            create_line::<A>(&location, external, outcome).map(|line| (line, Some(result)))
+        let describe_external = |external: &ExternalOf<A>, outcome| {
+            create_line::<A>(&location, external, outcome)
+                .map(|line| (line, Some((external.clone(), outcome))))
         };
         if let Some(block) = sources
             .read_dropped_block(&codecs[&header.shard], header)

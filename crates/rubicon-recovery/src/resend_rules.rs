@@ -14,7 +14,7 @@ pub(crate) struct DroppedExternal {
     pub summary: ExternalSummary,
     /// Its result in that block.
     pub class: OutcomeClass,
-    /// Its sender's next sequence number in the restored state.
+    /// The next number of its sequence counter in the restored state.
     pub next_sequence: u64,
 }
 

@@ -64,7 +64,13 @@ pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
     chain.run_command(&format!(
         "recover resume --disk original --branch {branch} --drop-final-blocks"
     ));
-    assert!(crate::list_dropped_amounts(chain, "recovery-2").contains(&5000));
+    let lines = crate::read_dropped_lines(chain, "recovery-2");
+    assert!(lines.iter().all(|line| line["id"].is_string()));
+    assert!(
+        lines
+            .iter()
+            .any(|line| line["transfers"][0]["amount"] == "5000")
+    );
 
     chain.start_all();
 }
@@ -115,4 +121,29 @@ fn resend_repeats_the_dropped_payments_up_to_the_first_failure() {
         ["settled", "settled", "dropped", "dropped"]
     );
     chain.settle_payment(payer, payee, 70);
+}
+
+#[test]
+fn dropped_key_change_is_resent_with_its_own_counter() {
+    let (chain, payer, payee) = start_chain(36);
+    let change_keys = |name: &str, signer: Account, key: Account| {
+        let change = chain.run_client(&format!(
+            "set-keys --prepare --account {} --signer {} --key {}",
+            payer.address, signer.address, key.address
+        ));
+        fs::write(chain.get_path(name), change).unwrap();
+        let signed = chain.run_command(&format!(
+            "cosign {name} --from accounts/{}.key",
+            signer.index
+        ));
+        fs::write(chain.get_path(name), signed).unwrap();
+        assert_eq!(submit_payment(&chain, name), "settled");
+    };
+    change_keys("first", payer, payee);
+    chain.back_up_disks(&chain.list_all_replicas());
+    change_keys("second", payee, payer);
+    sign_payment(&chain, "payment", [payee, payer], 5000, 0);
+    assert_eq!(submit_payment(&chain, "payment"), "settled");
+    drop_current_branch(&chain, payer, payee);
+    assert_eq!(submit_payment(&chain, "second"), "settled");
 }
