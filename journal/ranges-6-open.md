@@ -9,3 +9,5 @@ and ended during its first full one.
 
 **Tried.** Shrinking a term's first block after terms without any block ([check-1](check-1-many-ranges.md)) changed nothing, because these terms have empty blocks.
 Carrying the decayed window into the owner's next term was not tried.
+
+**Test,** expected to fail: `load_above_the_rate_of_the_owners_links_keeps_the_throughput`.

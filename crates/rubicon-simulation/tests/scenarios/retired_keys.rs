@@ -8,9 +8,13 @@ use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, StartReason, decode, e
 
 use crate::{SOURCE, create_tiny_parameters, epochs::change_epoch, sync::wait_until_ready};
 
-/// The simulation's check of each node's epochs fails if the replica enters the forged one.
 #[test]
 fn wiped_replica_refuses_an_epoch_start_of_retired_keys() {
+    send_forged_start_to_a_wiped_replica(true);
+}
+
+/// The simulation's check of each node's epochs fails if the replica enters the forged one.
+pub fn send_forged_start_to_a_wiped_replica(has_checkpoint: bool) {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let first_epoch = cluster.chain.genesis.first_epoch();
@@ -31,7 +35,9 @@ fn wiped_replica_refuses_an_epoch_start_of_retired_keys() {
             change_epoch(cluster, &[MemberChange::ReplaceValidator(index)]).await;
         }
         let collator = cluster.chain.list_collators(SOURCE)[1];
-        cluster.save_checkpoint(collator);
+        if has_checkpoint {
+            cluster.save_checkpoint(collator);
+        }
         // The first peer that responds is the faulty one.
         let mut forged_response = Some(forged_response);
         cluster

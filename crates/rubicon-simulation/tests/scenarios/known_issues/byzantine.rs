@@ -203,3 +203,10 @@ fn false_batches_of_one_provider_do_not_spoil_a_download() {
         );
     });
 }
+
+/// known-12: without `checkpoint.json`, a replica with an empty log trusts the validators of the genesis.
+#[test]
+#[should_panic(expected = "all nodes have the same epochs: EpochError { epoch: 2")]
+fn wiped_replica_without_a_checkpoint_refuses_retired_keys() {
+    crate::retired_keys::send_forged_start_to_a_wiped_replica(false);
+}

@@ -1,6 +1,6 @@
 //! Loads within the capacity that are refused or delayed.
 
-use rubicon_simulation::{Fault, run_scenario};
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::{Limits, TICK_MS};
 
 use crate::{
@@ -110,5 +110,46 @@ fn backlog_of_a_long_outage_is_not_refused() {
             refusal_count == 0,
             "{refusal_count} payments were refused after an outage of 35 s"
         );
+    });
+}
+
+/// ranges-6: each term starts with blocks that its owner's link cannot carry.
+#[test]
+#[should_panic(expected = "an overload of the owners' links lowers the throughput")]
+fn load_above_the_rate_of_the_owners_links_keeps_the_throughput() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let set_rate = |bytes_per_s| {
+            for id in cluster.chain.list_collators(SOURCE) {
+                cluster.fabric.set_uplink_rate(id, bytes_per_s);
+            }
+        };
+        let count_payments = || -> u32 {
+            let blocks = cluster.history.list_blocks(SOURCE);
+            blocks
+                .iter()
+                .map(|entry| entry.block.header.external_count)
+                .sum()
+        };
+        let measure_payments = async |payments_per_s| {
+            cluster.set_traffic(Traffic {
+                payments_per_s,
+                ..Traffic::default()
+            });
+            cluster.sleep_ms(10_000).await;
+            let first_count = count_payments();
+            cluster.sleep_ms(15_000).await;
+            count_payments() - first_count
+        };
+        set_rate(Some(100_000));
+        let normal_count = measure_payments(60).await;
+        assert!(normal_count > 350, "{normal_count}");
+        let count = measure_payments(1_500).await;
+        assert!(
+            2 * count >= normal_count,
+            "an overload of the owners' links lowers the throughput from {normal_count} to {count}"
+        );
+        set_rate(None);
+        cluster.stop_traffic();
     });
 }

@@ -130,3 +130,32 @@ fn block_is_not_reported_as_pruned_while_its_last_holder_is_down() {
         );
     });
 }
+
+/// known-4: a collator keeps its recent blocks only up to 8 disk budgets.
+#[test]
+#[should_panic(expected = "a block that is 60 s old is pruned under load")]
+fn recent_block_survives_a_load_of_many_budgets() {
+    let parameters = ChainParameters {
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        disk_budgets_bytes: vec![ChainParameters::SMALL_DISK_BUDGET_BYTES],
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        let traffic = Traffic {
+            max_transfer_count: 100,
+            ..Traffic::default()
+        };
+        warm_up(cluster, traffic).await;
+        let height = cluster.get_height(SOURCE);
+        let replica = cluster
+            .get_replica(cluster.get_owner(SOURCE), SOURCE)
+            .unwrap();
+        replica.read_final_block(height).await.unwrap();
+        cluster.sleep_ms(60_000).await;
+        let error = replica.read_final_block(height).await.err();
+        assert!(
+            !matches!(error, Some(ReadError::Pruned)),
+            "a block that is 60 s old is pruned under load"
+        );
+    });
+}
