@@ -171,7 +171,9 @@ impl Cluster {
         if !traffic.hot_accounts.is_empty() && self.draw_percent(traffic.hot_percent) {
             self.choose_item(&traffic.hot_accounts)
         } else if self.draw_percent(10) {
-            Address(Hash::of_value("rubicon/fresh-account", &self.runtime.random_u64()).0)
+            rubicon_ledger::find_public_key(Address(
+                Hash::of_value("rubicon/fresh-account", &self.runtime.random_u64()).0,
+            ))
         } else {
             self.choose_account().address()
         }

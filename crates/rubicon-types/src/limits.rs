@@ -180,3 +180,22 @@ impl Default for Limits {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn smallest_block_holds_a_nonce_from_version_4() {
+        for (protocol_version, min_bytes) in [(3, 229), (4, 237)] {
+            let check_bytes = |max_external_bytes| {
+                let limits = Limits {
+                    max_external_bytes,
+                    ..Limits::default()
+                };
+                limits.check_payment_fits(protocol_version, 0)
+            };
+            assert!(check_bytes(min_bytes).is_ok() && check_bytes(min_bytes - 1).is_err());
+        }
+    }
+}

@@ -78,6 +78,14 @@ impl Fixture {
         });
         let result = client.get_status(&failed).await.unwrap();
         assert_eq!(result.status(), PaymentStatus::Failed);
+        let result = client.get_status(&settled).await.unwrap();
+        assert_eq!(
+            (result.status(), result.reason()),
+            (
+                PaymentStatus::Unknown,
+                rubicon_client::proto::Reason::Unavailable
+            )
+        );
         let error = client.get_receipt(&settled).await.unwrap_err();
         assert!(error.message.contains("is debited, but"), "{error}");
         let credits = CreditSet {

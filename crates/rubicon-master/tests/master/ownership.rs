@@ -98,7 +98,7 @@ fn master_stall_does_not_count_against_the_owner() {
 
 #[test]
 fn timeout_expires_even_if_every_master_block_is_late() {
-    for (protocol_version, block_count) in [(2, 5), (3, 11)] {
+    for (protocol_version, block_count) in [(2, 5), (3, 11), (4, 11)] {
         let mut chain = start_chain(1, protocol_version);
         for _ in 0..block_count {
             chain.now_ms += 2 * TICK_MS;
