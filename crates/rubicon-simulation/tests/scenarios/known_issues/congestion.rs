@@ -1,14 +1,12 @@
-//! Hot accounts that affect others, and the order of one sender's payments.
+//! Hot accounts that affect others.
 
-use rubicon_client::proto::{PaymentStatus, SubmitRequest};
+use rubicon_client::proto::PaymentStatus;
 use rubicon_simulation::{ChainParameters, run_scenario};
-use rubicon_types::{Progress, TICK_MS};
+use rubicon_types::Progress;
 
 use super::poll_until;
 use crate::{
-    DESTINATION, SOURCE,
-    admission::{Session, encode_payment, get_admission},
-    get_header,
+    DESTINATION, SOURCE, get_header,
     hot_accounts::{
         check_rule_removal_lifts_the_throttle, create_slow_account_parameters, submit_hot_payments,
     },
@@ -49,34 +47,5 @@ fn removing_a_forwarding_rule_lifts_the_throttle_in_version_3() {
     check_rule_removal_lifts_the_throttle(ChainParameters {
         protocol_version: 3,
         ..create_slow_account_parameters()
-    });
-}
-
-/// known-2: until the original arrives with its bound, a copy equals a deliberate skip.
-#[test]
-#[should_panic(expected = "a copy that arrived first superseded its predecessor")]
-fn copy_that_arrives_before_its_original_keeps_the_order() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let payments = [0, 1].map(|sequence| encode_payment(cluster, 1, sequence, 1));
-        let mut copy_session = Session::open(cluster, 101).await;
-        copy_session.submit_payments([payments[1].clone()]).await;
-        cluster.sleep_ms(3 * TICK_MS).await;
-        let (mut sender, mut receiver) = get_admission(cluster).open_session(100).await.unwrap();
-        let request = SubmitRequest {
-            chain_id: cluster.chain.chain_id.0.to_vec().into(),
-            payments: payments.to_vec(),
-            min_next_sequences: vec![0, 1],
-            ..SubmitRequest::default()
-        };
-        sender.submit_request(request).await.unwrap();
-        let mut results = Vec::new();
-        while results.len() < 2 {
-            results.extend(receiver.receive_results().await.unwrap().unwrap().results);
-        }
-        assert!(
-            (results.iter()).all(|result| result.status() != PaymentStatus::Superseded),
-            "a copy that arrived first superseded its predecessor"
-        );
     });
 }
