@@ -17,6 +17,8 @@ An encoder threshold of zero would also stop the extra poll. We did not choose i
 
 **Cost.** One task and one budget charge per streamed message. Not measured.
 
-**Still uncharged.** A gateway's `Submit` stream can hold 4 MiB of unread evidence beyond its payments' charge. `max_submit_streams` bounds that.
+**Evidence of unread results.** A gateway's `Submit` stream could hold 4 MiB of it beyond its payments' charge, even if the client had not asked for evidence.
+`PaymentSender::charge_evidence` now charges it to the client, and what does not fit is dropped, as it already was beyond 4 MiB. Evidence may fill only 3/4 of
+a connection's share, because a response that finds no room would end the stream. Test: `unread_evidence_stays_within_the_byte_budget`.
 
 **Tests.** `unread_stream_releases_a_shared_lock_and_produces_one_message` and `unread_message_is_charged_to_its_caller` in `rubicon-listener`.

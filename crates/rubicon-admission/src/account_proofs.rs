@@ -54,12 +54,11 @@ impl<A: Application> Admission<A> {
             .await
     }
 
-    /// Builds one long absence proof at a time, and releases the state's lock between its steps.
+    /// Builds a long absence proof, and releases the state's lock between its steps.
     async fn prove_in_steps(&self, address: Address) -> Result<AccountEvidence, EvidenceError> {
         let (runtime, shard) = (&self.context.runtime, &self.context.shard);
-        let guard = runtime
-            .timeout(READ_TIMEOUT, self.long_proof_lock.lock())
-            .await;
+        let permit = self.long_proofs.acquire_proof_permit(self.client_id);
+        let guard = runtime.timeout(READ_TIMEOUT, permit).await;
         let _guard = guard.ok_or(EvidenceError::Busy(shard.shard()))?;
         let start_proof = |state: &ShardState<A::Executor>, master_height| {
             // The account may have been created meanwhile.
@@ -72,6 +71,7 @@ impl<A: Application> Admission<A> {
         let entry = match entry {
             Ok(entry) => entry,
             Err(mut proof) => loop {
+                let _step_guard = self.long_proofs.acquire_step_lock().await;
                 runtime.sleep(STEP_DELAY).await;
                 let state = (shard.lock_state().await)
                     .filter(|state| state.final_header().height >= header.height)

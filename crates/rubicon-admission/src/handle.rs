@@ -18,6 +18,7 @@ use crate::{
     context::AdmissionContext,
     dispatcher::describe_resolution,
     error::AdmissionError,
+    long_proof_queue::LongProofQueue,
     outcome_cache::OutcomeCache,
     outcome_window::Resolution,
     session::{ResultQueue, SessionReceiver},
@@ -43,8 +44,9 @@ pub enum PaymentQuery<X> {
 pub struct Admission<A: Application> {
     pub(crate) context: Arc<AdmissionContext<A>>,
     pub(crate) outcome_cache: Arc<Mutex<OutcomeCache>>,
-    /// Held while an absence proof is built in steps.
-    pub(crate) long_proof_lock: Arc<tokio::sync::Mutex<()>>,
+    pub(crate) long_proofs: Arc<LongProofQueue>,
+    /// The client for which this handle reads.
+    pub(crate) client_id: u32,
     commands: mpsc::Sender<Command<ExternalOf<A>>>,
 }
 
@@ -69,9 +71,16 @@ impl<A: Application> Admission<A> {
         Self {
             context,
             outcome_cache: Arc::default(),
-            long_proof_lock: Arc::default(),
+            long_proofs: Arc::default(),
+            client_id: 0,
             commands,
         }
+    }
+
+    /// Returns a handle whose long absence proofs take turns with those of other values of `client_id`.
+    #[must_use]
+    pub fn with_client(self, client_id: u32) -> Self {
+        Self { client_id, ..self }
     }
 
     /// The shard's replica.

@@ -30,6 +30,7 @@ mod filter;
 mod follower;
 mod handle;
 mod key_changes;
+mod long_proof_queue;
 mod outcome_cache;
 mod outcome_window;
 mod pipeline;

@@ -20,8 +20,14 @@ use tonic::{
 
 use crate::MessageParser;
 
+/// The request header in which a gateway names the client for which it calls, as a decimal number.
+pub const CLIENT_HEADER: &str = "rubicon-client";
+
 /// The memory that the answer to one request may use.
 pub trait ResponseBudget: Send + Sync {
+    /// Identifies the client that sent the request.
+    fn client_id(&self) -> u32;
+
     /// Makes room for a message of `byte_count` bytes, until the request ends.
     fn charge_message(&self, byte_count: usize) -> Result<(), Status>;
 
@@ -59,7 +65,8 @@ pub fn charge_current_budget(byte_count: usize) -> Result<(), Status> {
     get_current_budget().map_or(Ok(()), |budget| budget.charge_message(byte_count))
 }
 
-/// A channel that charges each response to the budget that was current when its call started.
+/// A channel that charges each response to the budget that was current when its call started, and
+/// names that budget's client in the request.
 #[derive(Clone, Debug)]
 pub struct MeteredChannel(pub Channel);
 
@@ -72,11 +79,12 @@ impl Service<http::Request<Body>> for MeteredChannel {
         self.0.poll_ready(context)
     }
 
-    fn call(&mut self, request: http::Request<Body>) -> Self::Future {
-        let response = self.0.call(request);
+    fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
         let Some(budget) = get_current_budget() else {
-            return Box::pin(response);
+            return Box::pin(self.0.call(request));
         };
+        (request.headers_mut()).insert(CLIENT_HEADER, budget.client_id().into());
+        let response = self.0.call(request);
         let parser = MessageParser::default();
         let meter_body = |inner| {
             Body::new(MeteredBody {

@@ -65,6 +65,6 @@ pub use rubicon_types::{
     OutcomeLeaf, PublicKey, SecretKey, ShardId, Signature,
 };
 pub use stream::{
-    PaymentSender, Predecessors, ResultReceiver, SendQueue, StreamOptions, Submission,
+    PaymentSender, Predecessors, Reservation, ResultReceiver, SendQueue, StreamOptions, Submission,
 };
 pub use subscription::Subscription;

@@ -39,7 +39,7 @@ impl Gateway {
         &self,
         requests: Streaming<SubmitRequest>,
     ) -> Result<impl Stream<Item = Result<SubmitResponse, Status>> + use<>, Status> {
-        let (sender, receiver) = self.0.client.open_stream(StreamOptions {
+        let (mut sender, receiver) = self.0.client.open_stream(StreamOptions {
             max_unanswered_bytes: self.0.config.max_unanswered_bytes.get(),
             min_request_interval: Duration::from_millis(self.0.config.forward_interval_ms.into()),
             resends_under_load: false,
@@ -47,13 +47,20 @@ impl Gateway {
         let (local_sender, mut local_responses) = mpsc::channel(1);
         let (unanswered, includes_evidence) =
             (UnansweredPayments::new()?, Arc::<AtomicBool>::default());
+        let (caller, is_requested) = (Caller::current(), includes_evidence.clone());
+        sender.charge_evidence(
+            move |byte_count| match is_requested.load(Ordering::Relaxed) {
+                true => Some(Box::new(caller.reserve_optional_bytes(byte_count)?)),
+                false => None,
+            },
+        );
         let forwarder = Forwarder {
             chain_id: *self.0.client.chain_id(),
             client_id: Caller::current().id(),
             sender,
             local_responses: local_sender.clone(),
             unanswered: unanswered.clone(),
-            includes_evidence: includes_evidence.clone(),
+            includes_evidence,
         };
         tokio::spawn(async move {
             let outcome = tokio::select! {
@@ -70,13 +77,10 @@ impl Gateway {
                 Some((Ok(receiver.recv_with_evidence().await?), receiver))
             }),
         );
-        Ok(responses.map_ok(move |mut response| {
-            unanswered.remove_payments(response.results.len());
-            if !includes_evidence.load(Ordering::Relaxed) {
-                response.evidence.clear();
-            }
-            response
-        }))
+        Ok(
+            responses
+                .inspect_ok(move |response| unanswered.remove_payments(response.results.len())),
+        )
     }
 }
 

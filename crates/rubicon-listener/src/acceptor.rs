@@ -14,7 +14,7 @@ use std::{
 
 use axum::Router;
 use rubicon_api::credential::verify_credential;
-use rubicon_types::{Hash, NodeId, PublicKey, Topology};
+use rubicon_types::{Hash, NodeId, PublicKey, Role, Topology};
 use rustix::process::{Resource, getrlimit};
 use tokio::{
     net::TcpListener,
@@ -26,7 +26,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     Limit, TlsConfig, TlsError, caller::Connection, connection::ConnectionService,
-    large_answer::LargeAnswer, tls::Certificate,
+    large_answer::LargeAnswer, shares::Capacity, tls::Certificate,
 };
 
 const LISTEN_BACKLOG: u32 = 16_384;
@@ -88,28 +88,32 @@ pub(crate) struct Port {
     pub drained: CancellationToken,
     is_draining: AtomicBool,
     peers: Option<Peers>,
-    /// The processes for which the port reserves capacity.
-    pub node_ids: watch::Sender<HashMap<PublicKey, NodeId>>,
+    /// The processes for which the port reserves capacity, and whether each is a gateway.
+    pub node_ids: watch::Sender<HashMap<PublicKey, (NodeId, bool)>>,
 }
 
-fn collect_node_ids(topology: &Topology) -> HashMap<PublicKey, NodeId> {
+fn collect_node_ids(topology: &Topology) -> HashMap<PublicKey, (NodeId, bool)> {
     topology
         .iter()
-        .map(|(id, node)| (node.public_key, id))
+        .map(|(id, node)| (node.public_key, (id, node.role == Role::Gateway)))
         .collect()
 }
 
 impl Port {
     pub fn new(config: PortConfig) -> Arc<Self> {
         let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let max_connections = u64::from(config.max_connections).min(max_files / 4 * 3);
+        let max_connections = u64::from(config.max_connections).min(max_files / 4 * 3) as usize;
         let [connections_name, bytes_name] = config.limit_names;
         let node_ids = config
             .peers
             .as_ref()
             .map(|peers| collect_node_ids(&peers.topology));
         Arc::new(Self {
-            connections: Limit::new(connections_name, max_connections as usize),
+            connections: Limit::with_capacity(
+                connections_name,
+                max_connections,
+                Capacity::from_total(max_connections),
+            ),
             bytes: Limit::from_mib(bytes_name, config.max_buffered_mib as usize),
             large_answers: LargeAnswer::create_limit(config.max_buffered_mib as usize),
             work_count: AtomicUsize::new(0),

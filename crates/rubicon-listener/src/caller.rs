@@ -84,6 +84,8 @@ pub struct Caller {
     pub(crate) connection: Arc<Connection>,
     /// The process of the topology whose credential the request has.
     pub(crate) node: Option<NodeId>,
+    /// The client for which that process calls, if it is a gateway.
+    pub(crate) forwarded_client: Option<ClientId>,
 }
 
 impl Caller {
@@ -96,6 +98,7 @@ impl Caller {
                 Ipv4Addr::LOCALHOST.into(),
             ),
             node: None,
+            forwarded_client: None,
         })
     }
 
@@ -107,6 +110,11 @@ impl Caller {
     /// Identifies the client's IP address, or the /64 prefix of an IPv6 address.
     pub fn client_id(&self) -> u32 {
         self.connection.client
+    }
+
+    /// Like [`client_id`](Self::client_id), but for a gateway's request it identifies the gateway's client.
+    pub fn original_client_id(&self) -> u32 {
+        self.forwarded_client.unwrap_or(self.connection.client)
     }
 
     /// Identifies the connection. The upper 32 bits are the [`client_id`](Self::client_id).
@@ -122,6 +130,15 @@ impl Caller {
     /// Charges `byte_count` to the port's byte budget while the permit exists.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Permit, Status> {
         (self.connection.port.bytes).acquire_units(self, byte_count, Priority::Request)
+    }
+
+    /// Like [`reserve_bytes`](Self::reserve_bytes), for data that the caller can do without. It leaves a
+    /// quarter of the connection's share to the responses.
+    pub fn reserve_optional_bytes(&self, byte_count: usize) -> Option<Permit> {
+        let budget = &self.connection.port.bytes;
+        let max_bytes = budget.capacity().per_connection / 4 * 3;
+        (budget.count_connection_units(self) + byte_count <= max_bytes)
+            .then(|| self.reserve_bytes(byte_count).ok())?
     }
 
     /// Records that the caller waits for an answer, until the guard is dropped. Its connection is then

@@ -23,9 +23,9 @@ use parking_lot::Mutex;
 use rubicon_api::{
     MethodLimits,
     credential::CREDENTIAL_HEADER,
-    response_budget::{self, ResponseBudget},
+    response_budget::{self, CLIENT_HEADER, ResponseBudget},
 };
-use rubicon_types::PublicKey;
+use rubicon_types::{NodeId, PublicKey};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::{
     io::{AsyncRead, AsyncWrite},
@@ -75,6 +75,7 @@ impl ConnectionService {
         let caller = Caller {
             connection,
             node: None,
+            forwarded_client: None,
         };
         Ok(Arc::new(Self {
             permit: acquire_connection_permit(&caller)?.into(),
@@ -206,9 +207,11 @@ impl ConnectionService {
     }
 
     fn authenticate_request(&self, headers: &HeaderMap) -> Caller {
-        let create_caller = |node| Caller {
+        let create_caller = |peer: Option<(NodeId, bool)>| Caller {
             connection: self.connection.clone(),
-            node,
+            node: peer.map(|(id, _)| id),
+            forwarded_client: (peer.filter(|(_, is_gateway)| *is_gateway))
+                .and_then(|_| headers.get(CLIENT_HEADER)?.to_str().ok()?.parse().ok()),
         };
         let Some(credential) = headers.get(CREDENTIAL_HEADER) else {
             return create_caller(None);

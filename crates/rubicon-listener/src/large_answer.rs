@@ -25,6 +25,7 @@ pub(crate) const MIN_LARGE_BYTES: usize = 128 << 10;
 /// One request's charge, which follows its largest message. It lasts until the request ends, because
 /// a gRPC encoder or decoder keeps its buffer for that long.
 pub(crate) struct LargeAnswer {
+    client_id: u32,
     permit: Mutex<Permit>,
     is_exceeded: AtomicBool,
 }
@@ -42,6 +43,7 @@ impl LargeAnswer {
     pub fn new(caller: &Caller) -> Arc<Self> {
         let limit = &caller.connection.port.large_answers;
         Arc::new(Self {
+            client_id: caller.client_id(),
             permit: limit
                 .create_empty_permit(caller, Priority::Subscription)
                 .into(),
@@ -51,6 +53,10 @@ impl LargeAnswer {
 }
 
 impl ResponseBudget for LargeAnswer {
+    fn client_id(&self) -> u32 {
+        self.client_id
+    }
+
     fn charge_message(&self, byte_count: usize) -> Result<(), Status> {
         match byte_count {
             ..MIN_LARGE_BYTES => Ok(()),

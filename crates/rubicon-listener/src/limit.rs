@@ -8,7 +8,9 @@ use rubicon_types::NodeId;
 use tonic::Status;
 
 use crate::{
-    Caller, produce_in_task,
+    Caller,
+    caller::ClientId,
+    produce_in_task,
     shares::{Capacity, Priority, Shares},
 };
 
@@ -16,23 +18,28 @@ use crate::{
 ///
 /// At the limit, a call is refused with `RESOURCE_EXHAUSTED` unless it can close a connection that
 /// is idle or holds more. Each process of the topology has the same capacity again, for itself.
+/// So has each client of a gateway, within the gateway's share of the port's bytes and connections.
 #[derive(Clone)]
 pub struct Limit(Arc<PermitPool>);
+
+/// A process of the topology, or `None` for the public, and the client for which it calls.
+type SharesKey = (Option<NodeId>, Option<ClientId>);
 
 struct PermitPool {
     name: &'static str,
     /// The configured value, for messages.
     value: usize,
     capacity: Capacity,
-    /// The public's shares are under `None`.
-    shares: Mutex<HashMap<Option<NodeId>, Shares>>,
+    separates_forwarded_clients: bool,
+    /// Those of which something is held.
+    shares: Mutex<HashMap<SharesKey, Shares>>,
     usage_ratio: metrics::Gauge,
 }
 
 impl Limit {
     /// Creates a limit of `max_count` permits. Refusals and metrics call it `name`.
     pub fn new(name: &'static str, max_count: usize) -> Self {
-        Self::with_capacity(name, max_count, Capacity::from_total(max_count))
+        Self::create_pool(name, max_count, Capacity::from_total(max_count), true)
     }
 
     /// Creates a limit whose units are bytes. A client gets at most 3/4, and a connection half of that.
@@ -46,18 +53,35 @@ impl Limit {
         Self::with_capacity(name, max_mib, capacity)
     }
 
+    /// Creates a limit on a resource of the port, which all clients of a gateway share.
     pub(crate) fn with_capacity(name: &'static str, value: usize, capacity: Capacity) -> Self {
+        Self::create_pool(name, value, capacity, false)
+    }
+
+    fn create_pool(
+        name: &'static str,
+        value: usize,
+        capacity: Capacity,
+        separates_forwarded_clients: bool,
+    ) -> Self {
         Self(Arc::new(PermitPool {
             name,
             value,
             capacity,
-            shares: Mutex::new(HashMap::from([(None, Shares::new(capacity))])),
+            separates_forwarded_clients,
+            shares: Mutex::default(),
             usage_ratio: metrics::gauge!("rubicon_api_limit_usage_ratio", "limit" => name),
         }))
     }
 
     pub(crate) fn capacity(&self) -> Capacity {
         self.0.capacity
+    }
+
+    pub(crate) fn count_connection_units(&self, caller: &Caller) -> usize {
+        self.update_shares(caller, |shares| {
+            shares.count_connection_units(&caller.connection)
+        })
     }
 
     /// Takes a permit for a call of the [current caller](Caller::current) that ends by itself.
@@ -93,14 +117,22 @@ impl Limit {
     fn update_shares<T>(&self, caller: &Caller, update: impl FnOnce(&mut Shares) -> T) -> T {
         let PermitPool { name, capacity, .. } = *self.0;
         let mut all_shares = self.0.shares.lock();
-        let shares = (all_shares.entry(caller.node))
-            .or_insert_with(|| Shares::new(Capacity::from_total(capacity.total)));
+        let forwarded_client =
+            (caller.forwarded_client).filter(|_| self.0.separates_forwarded_clients);
+        let key = (caller.node, forwarded_client);
+        let shares = all_shares.entry(key).or_insert_with(|| match caller.node {
+            Some(_) => Shares::new(Capacity::from_total(capacity.total)),
+            None => Shares::new(capacity),
+        });
         let output = update(shares);
         if caller.node.is_none() {
             (self.0.usage_ratio).set(shares.unit_count() as f64 / capacity.total as f64);
         }
         if let count @ 1.. = std::mem::take(&mut shares.eviction_count) {
             metrics::counter!("rubicon_api_evictions_total", "limit" => name).increment(count);
+        }
+        if shares.unit_count() == 0 {
+            all_shares.remove(&key);
         }
         output
     }

@@ -165,7 +165,7 @@ impl Shares {
             .map_or(0, |client| client.unit_count)
     }
 
-    fn count_connection_units(&self, connection: &Connection) -> usize {
+    pub fn count_connection_units(&self, connection: &Connection) -> usize {
         (self.clients.get(&connection.client))
             .and_then(|client| client.holdings.get(&connection.number))
             .map_or(0, |holding| holding.unit_count)
@@ -254,6 +254,7 @@ mod tests {
         Caller {
             connection,
             node: None,
+            forwarded_client: None,
         }
         .begin_work()
     }

@@ -12,7 +12,7 @@ use rubicon_api::{
 };
 use rubicon_consensus::MasterChain;
 use rubicon_engine::{Application, Executor};
-use rubicon_listener::Limit;
+use rubicon_listener::{Caller, Limit};
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
 use tokio::sync::{Semaphore, watch};
@@ -169,6 +169,7 @@ impl<A: Application> CollatorService<A> {
             "this collator follows no shard",
         ));
         for admission in candidates {
+            let admission = admission.with_client(Caller::current().original_client_id());
             let result = match include_evidence {
                 true => admission.prove_status(&query).await?,
                 false => admission.get_status(&query).await?,

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rubicon_api::{evidence::AccountEntry, proto};
 use rubicon_engine::{AccountOf, Application};
+use rubicon_listener::Caller;
 use rubicon_master::FinalMasterBlock;
 use rubicon_types::{AccountState, Address, ByteReader, encode};
 use tonic::Status;
@@ -49,6 +50,7 @@ impl<A: Application> CollatorService<A> {
         let shard = self.get_shard_number(&address);
         let mut evidence = self
             .find_synced_shard(shard)?
+            .with_client(Caller::current().original_client_id())
             .prove_current_account(address, request.reader_height)
             .await?;
         let mut response = proto::GetAccountResponse {

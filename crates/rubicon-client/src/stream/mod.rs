@@ -4,6 +4,7 @@
 //! lost connection or an owner change resends the unanswered payments in order. Its *prover* derives
 //! each result from evidence, and waits for the credits.
 
+mod evidence_budget;
 mod lane;
 mod pacing;
 mod predecessors;
@@ -18,8 +19,8 @@ use rubicon_types::ShardId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tonic::Code;
 
-use self::{lane::Lane, prover::Prover};
-pub use self::{predecessors::Predecessors, send_queue::SendQueue};
+use self::{evidence_budget::EvidenceBudget, lane::Lane, prover::Prover};
+pub use self::{evidence_budget::Reservation, predecessors::Predecessors, send_queue::SendQueue};
 use crate::{
     Client, ClientError,
     proto::{PaymentResult, SubmitResponse, WaitLevel},
@@ -27,9 +28,6 @@ use crate::{
 
 /// The responses that wait for a lane's prover.
 const MAX_QUEUED_RESPONSES: usize = 4;
-/// By how much the evidence of a stream's unread results may exceed the size of their payments.
-/// Further results lose their evidence, which `GetStatus` still has.
-const MAX_EXCESS_EVIDENCE_BYTES: usize = 4 << 20;
 /// What an unanswered payment or an unread result occupies besides the payment's encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
@@ -100,7 +98,7 @@ pub struct PaymentSender {
     lanes: Vec<Option<mpsc::UnboundedSender<Batch>>>,
     /// Bounds the lanes' queues and the result queue together.
     capacity: Arc<Semaphore>,
-    evidence_capacity: Arc<Semaphore>,
+    evidence_budget: EvidenceBudget,
     results: mpsc::UnboundedSender<ResultBatch>,
 }
 
@@ -113,7 +111,7 @@ pub struct ResultReceiver {
 
 type Batch = (Vec<Submission>, Capacity);
 /// A response with what its payments and its evidence occupy.
-type ResultBatch = (SubmitResponse, [Capacity; 2]);
+type ResultBatch = (SubmitResponse, Capacity, Option<Reservation>);
 
 impl Client {
     /// Opens an ordered submission stream for any shards, with its own connections. It connects on
@@ -131,7 +129,7 @@ impl Client {
             options,
             lanes: vec![None; lane_count.into()],
             capacity: capacity.clone(),
-            evidence_capacity: Arc::new(Semaphore::new(MAX_EXCESS_EVIDENCE_BYTES)),
+            evidence_budget: EvidenceBudget::default(),
             results: result_sender,
         };
         (sender, ResultReceiver { results, capacity })
@@ -139,6 +137,15 @@ impl Client {
 }
 
 impl PaymentSender {
+    /// Also charges the evidence of unread results to `reserve_bytes`, as far as it exceeds the size of
+    /// their payments. If that returns `None`, the results have no evidence. Call it before the first send.
+    pub fn charge_evidence(
+        &mut self,
+        reserve_bytes: impl Fn(usize) -> Option<Reservation> + Send + Sync + 'static,
+    ) {
+        self.evidence_budget.reserve_shared = Some(Arc::new(reserve_bytes));
+    }
+
     /// Queues payments of any shards. Each sender's payments keep their order.
     ///
     /// Waits only at [`StreamOptions::max_unanswered_bytes`]. Fails only if the receiver was dropped.
@@ -200,7 +207,7 @@ impl PaymentSender {
                 Prover::new(
                     self.client.clone(),
                     self.results.clone(),
-                    self.evidence_capacity.clone(),
+                    self.evidence_budget.clone(),
                 )
                 .run(answers),
             );
@@ -221,10 +228,7 @@ impl ResultReceiver {
 
     /// Like [`recv`](Self::recv), with the evidence of the results that did not wait for credits.
     pub async fn recv_with_evidence(&mut self) -> Option<SubmitResponse> {
-        self.results
-            .recv()
-            .await
-            .map(|(response, _capacity)| response)
+        self.results.recv().await.map(|(response, ..)| response)
     }
 }
 

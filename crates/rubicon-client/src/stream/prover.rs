@@ -3,18 +3,15 @@
 //! A response's own evidence usually decides all of its payments. The others are looked up on every
 //! server, beside the remaining results.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_ledger::SignedPayment;
 use rubicon_types::{decode, encode};
-use tokio::{
-    sync::{Semaphore, mpsc},
-    time::Instant,
-};
+use tokio::{sync::mpsc, time::Instant};
 
-use super::{Capacity, ResultBatch, Submission};
+use super::{Capacity, EvidenceBudget, ResultBatch, Submission};
 use crate::{
     Client,
     evidence::VerifiedEvidence,
@@ -51,7 +48,7 @@ pub(super) struct Prover {
     results: mpsc::UnboundedSender<ResultBatch>,
     /// What the payments without a delivered result occupy.
     capacity: Capacity,
-    evidence_capacity: Arc<Semaphore>,
+    evidence_budget: EvidenceBudget,
     settler: Settler<Ticket>,
     queued_lookups: VecDeque<(Ticket, SignedPayment, Instant)>,
     lookups: FuturesUnordered<BoxFuture<'static, (Ticket, Lookup)>>,
@@ -61,14 +58,14 @@ impl Prover {
     pub fn new(
         client: Client,
         results: mpsc::UnboundedSender<ResultBatch>,
-        evidence_capacity: Arc<Semaphore>,
+        evidence_budget: EvidenceBudget,
     ) -> Self {
         Self {
             settler: Settler::new(client.clone()),
             client,
             results,
             capacity: Capacity::default(),
-            evidence_capacity,
+            evidence_budget,
             queued_lookups: VecDeque::new(),
             lookups: FuturesUnordered::new(),
         }
@@ -197,17 +194,13 @@ impl Prover {
                 results: results.collect(),
                 evidence: Bytes::new(),
             };
-            let excess_bytes = evidence.len().saturating_sub(byte_count) as u32;
-            let permit = self
-                .evidence_capacity
-                .clone()
-                .try_acquire_many_owned(excess_bytes)
-                .ok();
-            if permit.is_some() {
+            let excess_bytes = evidence.len().saturating_sub(byte_count);
+            let reservation = self.evidence_budget.reserve_bytes(excess_bytes);
+            if reservation.is_some() {
                 response.evidence = evidence.clone();
             }
-            let capacities = [self.capacity.split(byte_count), Capacity(permit)];
-            let _ = self.results.send((response, capacities));
+            let capacity = self.capacity.split(byte_count);
+            let _ = self.results.send((response, capacity, reservation));
         }
     }
 }

@@ -1,7 +1,10 @@
 //! A client that stops reading keeps no call open on another server, and loses nothing.
 
-use rubicon_client::proto::{ExportBlocksRequest, LedgerEntry, StatementPage, WatchAccountRequest};
-use rubicon_types::{Hash, Header, decode};
+use rubicon_client::{
+    evidence::Evidence,
+    proto::{ExportBlocksRequest, LedgerEntry, StatementPage, WatchAccountRequest},
+};
+use rubicon_types::{Hash, Header, decode, encode};
 use tonic::transport::Channel;
 
 use super::*;
@@ -10,8 +13,11 @@ const WINDOW_BYTES: u32 = 1024;
 /// More messages than the window and the gateway buffer together.
 const MESSAGE_COUNT: u8 = 50;
 
-async fn connect_with_small_window(chain_info: &ChainInfo) -> RubiconClient<Channel> {
-    let address = start_gateway(chain_info, GatewayConfig::default()).await;
+async fn connect_with_small_window(
+    chain_info: &ChainInfo,
+    config: GatewayConfig,
+) -> RubiconClient<Channel> {
+    let address = start_gateway(chain_info, config).await;
     let endpoint = Endpoint::from_shared(format!("http://{address}")).unwrap();
     let endpoint = endpoint.initial_stream_window_size(WINDOW_BYTES);
     RubiconClient::new(endpoint.connect().await.unwrap())
@@ -30,7 +36,7 @@ async fn paused_subscriber_releases_its_indexer_call_and_resumes_by_cursor() {
         address: vec![1; 32].into(),
         ..WatchAccountRequest::default()
     };
-    let mut stub = connect_with_small_window(&chain_info).await;
+    let mut stub = connect_with_small_window(&chain_info, GatewayConfig::default()).await;
     let mut received = stub.watch_account(request).await.unwrap().into_inner();
     let serve_call = async || {
         let (request, responder) = indexer.subscriptions.accept_call().await;
@@ -67,7 +73,7 @@ async fn paused_export_releases_its_collator_call_and_resumes_by_height() {
         follow: true,
         ..ExportBlocksRequest::default()
     };
-    let mut stub = connect_with_small_window(&chain_info).await;
+    let mut stub = connect_with_small_window(&chain_info, GatewayConfig::default()).await;
     let mut received = stub.export_blocks(request).await.unwrap().into_inner();
     let serve_call = async || {
         let (request, responder) = standby.exports.accept_call().await;
@@ -89,4 +95,53 @@ async fn paused_export_releases_its_collator_call_and_resumes_by_height() {
         () = read_blocks => {}
         () = async { loop { serve_call().await } } => {}
     }
+}
+
+#[tokio::test]
+async fn unread_evidence_stays_within_the_byte_budget() {
+    const PAYMENT_COUNT: usize = 100;
+    let (chain_info, [owner, _]) = start_collators();
+    // One connection may hold 3 MiB.
+    let config = GatewayConfig {
+        max_buffered_mib: 8,
+        ..GatewayConfig::default()
+    };
+    let payments = Vec::from_iter((1..=PAYMENT_COUNT as u64).map(mock::create_payment));
+    let request = SubmitRequest {
+        chain_id: chain_info.chain_id.clone(),
+        payments: payments
+            .iter()
+            .map(|payment| payment.as_bytes().clone())
+            .collect(),
+        include_evidence: true,
+        wait_level: rubicon_client::proto::WaitLevel::Debited.into(),
+        ..SubmitRequest::default()
+    };
+    let mut stub = connect_with_small_window(&chain_info, config).await;
+    let mut responses = stub
+        .submit(tokio_stream::once(request))
+        .await
+        .unwrap()
+        .into_inner();
+    let (mut requests, responder) = owner.submissions.accept_call().await;
+    read_payments(&mut requests, PAYMENT_COUNT).await;
+    for (index, payment) in (0..).zip(&payments) {
+        let mut response = mock::evidence::prove_execution(index, payment);
+        let mut evidence: Evidence = decode(&response.evidence).unwrap();
+        let copy_count = 50_000 / encode(&evidence.outcomes).len();
+        evidence.outcomes = vec![evidence.outcomes[0].clone(); copy_count];
+        response.evidence = encode(&evidence).into();
+        responder.send(Ok(response)).unwrap();
+    }
+    wait_for(responder.closed()).await;
+    let (mut result_count, mut evidence_bytes) = (0, 0);
+    while let Some(response) = wait_for(responses.message()).await.unwrap() {
+        result_count += response.results.len();
+        evidence_bytes += response.evidence.len();
+    }
+    assert_eq!(result_count, PAYMENT_COUNT);
+    assert!(
+        (1 << 20..3 << 20).contains(&evidence_bytes),
+        "the gateway kept {evidence_bytes} bytes of evidence"
+    );
 }

@@ -1,5 +1,6 @@
 //! The evidence that collators serve, across pauses and failovers.
 
+use futures::future::join_all;
 use rubicon_admission::{Admission, EvidenceError, PaymentQuery};
 use rubicon_client::{
     evidence::{AccountEntry, Evidence},
@@ -167,6 +168,47 @@ fn skipped_number_and_unknown_sender_have_evidence() {
         let header = proof.block.unwrap().header;
         assert!(
             matches!(&proof.accounts[0].1, AccountEntry::Absent(path) if path.verify(&header, &expired.sender))
+        );
+    });
+}
+
+#[test]
+fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        // The shard and the bucket depend only on an address's first 10 bytes.
+        let mut addresses = (0u32..).map(|index| {
+            let mut address = cluster.chain.get_address(SOURCE, 1);
+            address.0[20..24].copy_from_slice(&index.to_le_bytes());
+            rubicon_ledger::find_public_key(address)
+        });
+        for _ in 0..9 {
+            let payment =
+                cluster.submit_payment(SOURCE, &Vec::from_iter(addresses.by_ref().take(250)), 1);
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, 5_000).await;
+        }
+        let admission = get_admission(cluster);
+        let [flood_address, address] = [(); 2].map(|()| addresses.next().unwrap());
+        admission
+            .prove_current_account(address, Some(0))
+            .await
+            .unwrap();
+        let read_after = async |delay_ms, client_id, address| {
+            cluster.sleep_ms(delay_ms).await;
+            admission
+                .clone()
+                .with_client(client_id)
+                .prove_current_account(address, Some(0))
+                .await
+                .err()
+        };
+        let flood = join_all((0..4_000).map(|delay_ms| read_after(delay_ms, 1, flood_address)));
+        let reads = join_all((10..20).map(|index| read_after(index * 100, 2, address)));
+        let (_, errors) = futures::join!(flood, reads);
+        let error_count = errors.iter().flatten().count();
+        assert!(
+            error_count == 0,
+            "a flood of absence proofs denies another reader {error_count} of 10 reads"
         );
     });
 }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, run_scenario};
@@ -10,56 +9,13 @@ use rubicon_types::{NodeId, ShardId, TICK_MS};
 
 use super::poll_until;
 use crate::{
-    SOURCE,
-    admission::get_admission,
-    create_tiny_parameters,
+    SOURCE, create_tiny_parameters,
     downloads::{Providers, pay_during_download},
     epochs::isolate_collator,
     get_header,
     mock_collator::MockCollator,
     wait_for_answer,
 };
-
-/// known-21: long absence proofs are built one at a time, and each waits at most 2 s.
-#[test]
-#[should_panic(expected = "a flood of absence proofs denies another reader")]
-fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        // The shard and the bucket depend only on an address's first 10 bytes.
-        let mut addresses = (0u32..).map(|index| {
-            let mut address = cluster.chain.get_address(SOURCE, 1);
-            address.0[20..24].copy_from_slice(&index.to_le_bytes());
-            rubicon_ledger::find_public_key(address)
-        });
-        for _ in 0..9 {
-            let payment =
-                cluster.submit_payment(SOURCE, &Vec::from_iter(addresses.by_ref().take(250)), 1);
-            wait_for_answer(cluster, payment, PaymentStatus::Settled, 5_000).await;
-        }
-        let admission = get_admission(cluster);
-        let [flood_address, address] = [(); 2].map(|()| addresses.next().unwrap());
-        admission
-            .prove_current_account(address, Some(0))
-            .await
-            .unwrap();
-        let read_after = async |delay_ms, address| {
-            cluster.sleep_ms(delay_ms).await;
-            admission
-                .prove_current_account(address, Some(0))
-                .await
-                .err()
-        };
-        let flood = join_all((0..4_000).map(|delay_ms| read_after(delay_ms, flood_address)));
-        let reads = join_all((10..20).map(|index| read_after(index * 100, address)));
-        let (_, errors) = futures::join!(flood, reads);
-        let error_count = errors.iter().flatten().count();
-        assert!(
-            error_count == 0,
-            "a flood of absence proofs denies another reader {error_count} of 10 reads"
-        );
-    });
-}
 
 /// known-22: a leader that stays just within the timeouts keeps its term.
 #[test]

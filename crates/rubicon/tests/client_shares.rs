@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! Clients with different addresses behind one gateway.
 
 mod common;
 
@@ -13,9 +13,7 @@ use rubicon_types::derive_account_key;
 use rustix::net::{self, AddressFamily, SocketType};
 use tempfile::tempdir;
 
-/// known-21: a collator counts all exports of a gateway as those of one client.
 #[test]
-#[should_panic(expected = "one client's exports deny another client's")]
 fn exports_of_one_client_leave_room_for_another() {
     let directory = tempdir().unwrap();
     let spec = ChainSpec {
