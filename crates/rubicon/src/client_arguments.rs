@@ -1,6 +1,6 @@
 //! The arguments that the commands which call the API share.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
 use anstream::eprintln;
 use anyhow::{Result, bail};
@@ -14,6 +14,8 @@ use crate::{
     output::print_warning,
     state_directory::StateDirectory,
 };
+
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -45,12 +47,30 @@ impl ApiArguments {
             pin.locate_checkpoint(client.chain_id()),
         );
         (path.iter()).try_for_each(|path| load_checkpoint(&verifier, path))?;
-        let result = runtime.block_on(command(client));
-        if let Some(Err(error)) =
-            path.map(|path| rubicon_node::save_checkpoint(verifier.finality(), &path))
-        {
-            print_warning(format_args!("cannot save the chain's epochs: {error:#}"));
-        }
+        let save_epochs = || {
+            let save = |path| rubicon_node::save_checkpoint(verifier.finality(), path);
+            if let Some(Err(error)) = path.as_deref().map(save) {
+                print_warning(format_args!("cannot save the chain's epochs: {error:#}"));
+            }
+        };
+        // A command that follows the chain ends only by a signal.
+        let save_new_epochs = async {
+            let get_epoch = || verifier.finality().latest_epoch().number();
+            let mut saved_epoch = 0;
+            loop {
+                tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+                if std::mem::replace(&mut saved_epoch, get_epoch()) != saved_epoch {
+                    save_epochs();
+                }
+            }
+        };
+        let result = runtime.block_on(async {
+            tokio::select! {
+                result = command(client) => result,
+                never = save_new_epochs => never,
+            }
+        });
+        save_epochs();
         result
     }
 

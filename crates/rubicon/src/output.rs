@@ -67,7 +67,8 @@ pub fn print_warning(message: impl std::fmt::Display) {
     let _ = writeln!(io::stderr(), "warning: {message}");
 }
 
-fn print_line(line: &str) -> Result<()> {
+/// Prints `line`. Unlike `println`, it does not panic on a full disk.
+pub fn print_line(line: &str) -> Result<()> {
     writeln!(io::stdout(), "{line}").map_err(|error| match error.kind() {
         io::ErrorKind::BrokenPipe => OutputClosed.into(),
         _ => error.into(),

@@ -36,3 +36,20 @@ fn closed_output_does_not_change_the_exit_status() {
     }
     assert!(directory.join("chain/genesis.json").exists());
 }
+
+#[test]
+fn key_commands_report_a_full_disk() {
+    let directory = TempDir::new().unwrap();
+    for arguments in ["node-key --output node.key", "address node.key"] {
+        let mut command = create_command(directory.path(), arguments);
+        let output = command
+            .stdout(fs::File::create("/dev/full").unwrap())
+            .output()
+            .unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            message.starts_with("error: No space left"),
+            "rubicon {arguments}: {message}"
+        );
+    }
+}

@@ -2,8 +2,9 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
 use rubicon_client::read_key_file;
+
+use crate::output::print_line;
 
 /// The arguments of `rubicon address`.
 #[derive(clap::Args)]
@@ -14,6 +15,5 @@ pub struct Arguments {
 
 /// Prints the address.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
-    println!("{}", read_key_file(&arguments.key_file)?.address());
-    Ok(())
+    print_line(&read_key_file(&arguments.key_file)?.address().to_string())
 }

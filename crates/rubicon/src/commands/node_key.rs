@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use anstream::println;
+use crate::output::print_line;
 
 /// The arguments of `rubicon node-key`.
 #[derive(clap::Args)]
@@ -15,6 +15,5 @@ pub struct Arguments {
 /// Writes the key and prints the JSON that `rubicon genesis --public-keys` reads.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let public_keys = rubicon_deploy::create_node_key(&arguments.output)?;
-    println!("{}", serde_json::to_string_pretty(&public_keys)?);
-    Ok(())
+    print_line(&serde_json::to_string_pretty(&public_keys)?)
 }
