@@ -11,7 +11,10 @@ one proved state from an indexer. It takes no more, so that a gateway without co
 
 **Cost.** One small call every 2 s per direct client while the chain is stopped.
 
-**Open.** Without a reachable indexer, such a gateway still needs a current `members.json` and a restart. Only the peer network then knows the new collators, and deployments
-keep gateways off it. Asking the other gateways would help only where one of them stayed up.
+**Without an indexer.** After 3 s without a master block, a gateway also asks the other gateways, and any new collator in `members.json`, which a validator on its host keeps current.
+Their answers are verified like any other.
 
-**Test.** `client_without_a_reachable_collator_gets_the_master_state_from_an_indexer`.
+**Open.** If none of these runs, the gateway knows no running API server. Only the peer network then knows the new collators, and deployments keep gateways off it.
+Copying a current `members.json` to its host ends that, without a restart.
+
+**Tests.** `client_without_a_reachable_collator_gets_the_master_state_from_an_indexer`, and both of `replaced_collators.rs`.

@@ -9,7 +9,7 @@ use crate::{
     evidence::{ProofError, Verifier},
     hedging::call_for_evidence,
     proto::GetEpochStartsRequest,
-    server::Stub,
+    server::{Server, Stub},
 };
 
 impl Client {
@@ -25,6 +25,12 @@ impl Client {
     /// the limits, see [`fetch_config`](Self::fetch_config).
     pub fn get_base_config(&self) -> &Arc<BaseConfig> {
         &self.verifier().finality().latest_epoch().config
+    }
+
+    /// Learns of later epochs and their collators from the server at `url`, which need not be trusted.
+    /// It is for a direct client whose known collators may all have been replaced.
+    pub async fn discover_collators(&self, url: &str) -> Result<(), ClientError> {
+        self.routing().adopt_later_epoch(&Server::new(url)?).await
     }
 
     /// Changes whenever this client learns of an epoch start that may have dropped final blocks.

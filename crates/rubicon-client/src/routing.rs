@@ -119,6 +119,10 @@ impl Routing {
         *self.publisher.time_sample.borrow()
     }
 
+    pub async fn adopt_later_epoch(&self, source: &Server) -> Result<(), ClientError> {
+        adopt_later_epoch(source, &self.publisher).await
+    }
+
     fn start_watchers(&self) -> JoinSet<()> {
         let order = RandomState::new();
         let watcher_count = WATCHER_COUNT.min(self.list_sources().len());
@@ -279,10 +283,10 @@ async fn discover_collators(publisher: Arc<Publisher>) {
     }
 }
 
-/// Adopts the master state of `indexer` unless one of the newest epoch is known. Further states would
+/// Adopts the master state of `source` unless one of the newest epoch is known. Further states would
 /// make a gateway look ready although it reaches no collator.
-async fn adopt_later_epoch(indexer: &Server, publisher: &Publisher) -> Result<(), ClientError> {
-    let mut stub = (indexer.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
+async fn adopt_later_epoch(source: &Server, publisher: &Publisher) -> Result<(), ClientError> {
+    let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
     fetch_epoch_starts(stub.clone(), &publisher.verifier).await?;
     let known_epoch = (publisher.states.borrow().as_ref()).map(|state| state.config.epoch);
     if known_epoch < Some(publisher.verifier.finality().latest_epoch().number()) {

@@ -1,19 +1,22 @@
 //! Starts a gateway process.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use rubicon_client::Client;
 use rubicon_gateway::{Gateway, GatewayConfig};
-use rubicon_node::{NodeSetup, Service, save_changes};
+use rubicon_node::{MembersFile, NodeSetup, Service, save_changes};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Membership, Topology};
-use tokio::sync::watch;
+use rubicon_types::{Membership, Role, Topology};
+use tokio::{sync::watch, time::timeout};
 
 use crate::checkpoint_file::load_checkpoint;
 
 /// Beside the gateway's configuration.
 const FORK_FILE: &str = "fork_evidence";
+/// How long a gateway waits for a master block before it looks for new collators, and then for their answers.
+const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let mut config: GatewayConfig = (setup.config.gateway.clone().try_into())
@@ -40,6 +43,13 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         "members_file",
         save_changes(runtime.clone(), topologies.clone(), save),
     );
+    let discovery = discover_collators(
+        gateway.client().clone(),
+        setup.create_members_file(),
+        setup.topology.clone(),
+        setup.entry().api_url.clone(),
+    );
+    runtime.spawn("discover_collators", discovery);
     let task = async move {
         tokio::select! {
             () = gateway.serve(listener) => {}
@@ -66,5 +76,33 @@ async fn follow_members(client: &Client, topology: watch::Sender<Arc<Topology>>)
             });
             previous = membership;
         }
+    }
+}
+
+/// While no master block arrives, every known collator may have been replaced. Asks the other gateways
+/// of `topology`, and the collators that another process of this host has added to `members_file`.
+async fn discover_collators(
+    client: Client,
+    members_file: MembersFile,
+    topology: Topology,
+    own_url: Option<String>,
+) {
+    let mut summaries = client.watch_routing();
+    loop {
+        while let Ok(Ok(())) = timeout(DISCOVERY_TIMEOUT, summaries.changed()).await {}
+        let stored = (members_file.read_membership().ok().flatten())
+            .map(|membership| topology.apply_membership(client.genesis(), &membership));
+        let nodes = stored.as_ref().unwrap_or(&topology).iter();
+        let urls = nodes.filter_map(|(_, node)| {
+            let is_new = || {
+                !topology
+                    .iter()
+                    .any(|(_, known)| known.api_url == node.api_url)
+            };
+            (node.api_url.as_ref())
+                .filter(|_| node.api_url != own_url && (node.role == Role::Gateway || is_new()))
+        });
+        let calls = join_all(urls.map(|url| client.discover_collators(url)));
+        let _ = timeout(DISCOVERY_TIMEOUT, calls).await;
     }
 }

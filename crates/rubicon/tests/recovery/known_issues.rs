@@ -1,15 +1,16 @@
 //! Expected failures for the README's known issues. Each test drops its chain before the last
 //! assertion, because a panic would keep the chain's directory.
 
-use std::{process::Command, thread, time::Duration};
+use std::time::Duration;
 
-use rubicon_deploy::{ChainSpec, PortReservations, RoleKind};
+use rubicon_deploy::{ChainSpec, RoleKind};
 use rubicon_types::ShardId;
 
 use crate::{
     chain::{Account, Chain, wait_until},
     common::create_command,
     epochs::recover_twice,
+    replaced_collators::restart_outdated_gateway,
     resends::{drop_current_branch, sign_payment, submit_payment},
     sources::approve_plan_without_history,
 };
@@ -29,57 +30,11 @@ pub fn is_successful(chain: &Chain, arguments: &str) -> bool {
         .success()
 }
 
-/// upgrade-6: a gateway learns of new collators only from the collators and indexers that it knows.
+/// upgrade-6: no server that such a gateway knows is still running.
 #[test]
 #[should_panic(expected = "a gateway that missed the replacement of every collator is unready")]
 fn gateway_without_an_indexer_finds_replaced_collators() {
-    let chain = Chain::start(ChainSpec {
-        indexer_count: 0,
-        ..ChainSpec::for_test_chain(25, 1, 1)
-    });
-    let gateways = chain.list_nodes(RoleKind::Gateway);
-    let (first_port, _ports) = PortReservations::reserve_range(12).unwrap();
-    let output = chain.run_command(&format!(
-        "join . --name new --collators 2 --address 127.0.0.1 --first-port {first_port} --cores 2"
-    ));
-    let request_path = output.split_whitespace().last().unwrap();
-    let mut host = create_command(&chain.get_path(""), "host . --name new")
-        .spawn()
-        .unwrap();
-    let url = chain.deployment().get_gateway_url().unwrap();
-    let is_replaced = is_successful(
-        &chain,
-        &format!(
-            "reconfigure --deployment . --add {request_path} --remove-collator 0,1 --api {url}"
-        ),
-    );
-
-    // The gateway restarts on a host that has only the files of the genesis.
-    chain.kill_nodes(&gateways);
-    let copy = "mkdir old && cp -a --parents genesis.json topology.json nodes/gateway-0/key nodes/gateway-0/config.toml old";
-    let status = Command::new("sh")
-        .args(["-c", copy])
-        .current_dir(chain.get_path(""))
-        .status();
-    let mut gateway = create_command(
-        &chain.get_path(""),
-        "gateway --config old/nodes/gateway-0/config.toml",
-    )
-    .spawn()
-    .unwrap();
-    let is_ready = (0..100).any(|_| {
-        thread::sleep(Duration::from_millis(100));
-        chain.is_ready(gateways[0])
-    });
-    let exit_statuses = [&mut host, &mut gateway].map(|process| {
-        let exit_status = process.try_wait().unwrap();
-        process.kill().unwrap();
-        process.wait().unwrap();
-        exit_status
-    });
-    assert!(is_replaced && status.unwrap().success());
-    assert_eq!(exit_statuses, [None; 2]);
-    drop(chain);
+    let is_ready = restart_outdated_gateway(1, false, Duration::from_secs(10));
     assert!(
         is_ready,
         "a gateway that missed the replacement of every collator is unready after 10 s"

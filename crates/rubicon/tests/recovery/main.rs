@@ -7,6 +7,7 @@ mod common;
 mod epochs;
 mod known_issues;
 mod loss;
+mod replaced_collators;
 mod resends;
 mod sources;
 mod undone_epochs;
