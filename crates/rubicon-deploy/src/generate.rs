@@ -13,7 +13,7 @@ use rubicon_master::Committees;
 use rubicon_node::{FIRST_START_FILE, OPENING_FILE, check_topology, read_genesis};
 use rubicon_types::{
     EpochConfig, Genesis, GenesisError, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment,
-    ShardSet, Topology,
+    ShardSet, SizeBounds, Topology,
 };
 
 use crate::{
@@ -100,6 +100,10 @@ pub fn create_deployment(
             config
                 .limits
                 .check_payment_fits(config.protocol_version, config.execution_rounds)
+        })
+        .and_then(|()| {
+            SizeBounds::from_payment_rules(config.protocol_version, config.execution_rounds)
+                .check_limits(&config.limits)
         })
         .map_err(|error| GenesisError(error.0))?;
     check_topology(&deployment.topology, &deployment.genesis)?;

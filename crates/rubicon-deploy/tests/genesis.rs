@@ -8,11 +8,13 @@ use std::{
 };
 
 use rubicon_deploy::{
-    ChainSpec, CommitteeRisk, Deployment, HostList, JoinRequest, JoinSpec, KeySource, NodeSetup,
-    OutputOptions, RoleKind, create_deployment, create_node_key, files,
+    ChainSpec, CommitteeRisk, Deployment, HostList, JoinRequest, JoinSpec, KeySource, LocalCluster,
+    LocalOptions, NodeSetup, OutputOptions, RoleKind, create_deployment, create_node_key, files,
 };
 use rubicon_ledger::{PaymentsState, TestAccounts};
-use rubicon_types::{Membership, NodeId, Role, ShardId, VoteScheme, derive_account_key};
+use rubicon_types::{
+    Membership, NodeId, PROTOCOL_VERSION, Role, ShardId, SizeBounds, VoteScheme, derive_account_key,
+};
 use tempfile::TempDir;
 
 fn create_hosts(count: usize) -> HostList {
@@ -537,4 +539,25 @@ fn archiver_is_added_to_a_host_that_joined_later() {
     let process = &request.processes[0];
     assert!(entry.peer_address > *(&process.peer_address).max(&process.admin_address));
     assert_eq!(open_deployment().list_host_nodes("new").unwrap().len(), 2);
+}
+
+#[test]
+fn limits_that_the_engine_would_lower_are_refused() {
+    let mut spec = ChainSpec {
+        opening_balances: [(derive_account_key(1, 0).address(), 1)].into(),
+        execution_rounds: 1,
+        ..ChainSpec::for_test_chain(1, 1, 1)
+    };
+    let [old_bounds, bounds] =
+        [2, PROTOCOL_VERSION].map(|version| SizeBounds::from_payment_rules(version, 1));
+    while old_bounds.check_limits(&spec.limits).is_ok() {
+        spec.limits.max_open_ranges += 1;
+    }
+    spec.limits.max_open_ranges -= 1;
+    assert_ne!(bounds.fit_limits(&spec.limits), spec.limits);
+    let directory = tempfile::tempdir().unwrap();
+    assert!(
+        LocalCluster::create(&spec, directory.path(), LocalOptions::default()).is_err(),
+        "a new chain accepts limits that its engine lowers"
+    );
 }
