@@ -1,6 +1,8 @@
 //! A root of trust that is newer than the genesis.
 
+use rubicon_master::StateProof;
 pub use rubicon_types::Checkpoint;
+use rubicon_types::{StartReason, decode};
 
 use crate::{
     ClaimedBlock, Client, ClientError, Code, ProofError, Verifier, evidence::check_condition,
@@ -21,7 +23,7 @@ impl Verifier {
         block.master_height > 0 && self.finality().is_retired(epoch.number())
     }
 
-    /// Adds the epochs of `checkpoint`. Fails if it is invalid, or conflicts with a known epoch.
+    /// Adds the epochs and the final block of `checkpoint`. Fails if it is invalid, or conflicts with known ones.
     pub fn trust_checkpoint(&self, checkpoint: &Checkpoint) -> Result<(), ProofError> {
         let Checkpoint {
             format_version,
@@ -29,6 +31,7 @@ impl Verifier {
             epoch,
             epoch_id,
             epoch_starts,
+            state_proof,
         } = checkpoint;
         check_condition(*format_version == FORMAT_VERSION, || {
             format!("the checkpoint has format_version {format_version}; expected {FORMAT_VERSION}")
@@ -46,7 +49,14 @@ impl Verifier {
         check_condition((last.number(), last.id) == (*epoch, *epoch_id), || {
             format!("the checkpoint's epoch_starts do not end with epoch {epoch} and id {epoch_id}")
         })?;
-        (self.finality().add_epoch_starts(epoch_starts)).map_err(ProofError::from_reason)
+        (self.finality().add_epoch_starts(epoch_starts)).map_err(ProofError::from_reason)?;
+        if !state_proof.is_empty() {
+            let proof: StateProof = decode(state_proof)?;
+            if !self.finality().is_abandoned(proof.summary()) {
+                self.verify_state(proof)?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -59,9 +69,18 @@ impl Client {
         Ok(client)
     }
 
-    /// Reads a master state, and returns the epochs up to its own.
+    /// Reads a master state, and returns it with the epochs up to its own.
     pub async fn fetch_checkpoint(&self) -> Result<Checkpoint, ClientError> {
-        self.get_state().await?;
-        Ok(self.verifier().create_checkpoint())
+        let state = self.get_state().await?;
+        // It is read first, so that the checkpoint has its epoch.
+        let state_proof = self.verifier().encode_newest_state();
+        let mut checkpoint = self.verifier().create_checkpoint();
+        let is_recovered = (checkpoint.epoch_starts.iter())
+            .any(|approved| approved.start.reason == StartReason::Recovery);
+        // Release 0.5.0 refuses the field, so a chain that it can follow has it only after a recovery.
+        if is_recovered || state.config.has_v4_rules() {
+            checkpoint.state_proof = state_proof.unwrap_or_default();
+        }
+        Ok(checkpoint)
     }
 }

@@ -180,7 +180,8 @@ impl Reader<'_> {
     }
 
     /// Whether a recovery can have dropped a block at `location`, a cursor of version 0.4.0.
-    /// A shard makes one block per tick at most.
+    /// A shard makes one block per tick at most. A branch that the recovery did not see can have left
+    /// the chain at any lower height.
     fn is_location_ambiguous(&self, shard: ShardId, location: Location) -> Result<bool> {
         let (tip, height) = (self.tip.get_shard(shard)?, location.height());
         for approved in self.get_verifier().list_epoch_starts() {
@@ -195,7 +196,6 @@ impl Reader<'_> {
             let kept = self.find_block(shard, all.start..split, Order::NewestFirst)?;
             let resumed = self.find_block(shard, split..all.end, Order::OldestFirst)?;
             let is_ambiguous = match (kept, resumed) {
-                (Some((kept, _)), _) if height <= kept.height() => false,
                 (Some((kept, before)), Some((_, after))) => {
                     let elapsed_ms = after.chain_time_ms.saturating_sub(before.chain_time_ms);
                     height <= kept.height() + elapsed_ms / TICK_MS

@@ -18,12 +18,16 @@ use rubicon_types::{
 use crate::{
     BlockSummary, ConsensusVerifier, FinalMasterBlock, FinalityProof, Proposal, ProvenBlock,
     QuorumCertificate, VoteSubject, epoch_end_proof::verify_start_signatures,
+    outages::set_branch_tag,
 };
 
 /// The first byte of a proof that holds a [`Finality`].
 const FINALIZATION_FORMAT: u8 = 1;
 /// The first byte of a proof that holds the descendants up to the parent of an epoch.
 const EPOCH_START_FORMAT: u8 = 2;
+/// The first byte of a proof that only the evidence of a fork has: the starts of another branch, and
+/// a proof in their epochs.
+pub(crate) const OTHER_STARTS_FORMAT: u8 = 3;
 const START_PAGE_BYTES: usize = 1 << 20;
 
 /// The decoded content of a [`FinalityProof`] by consensus votes.
@@ -135,6 +139,13 @@ impl FinalityVerifier {
         Self(Arc::new(EpochNode::new(genesis.first_epoch(), None)))
     }
 
+    /// A verifier of the branch that continues a known epoch with `starts`, unless they are invalid.
+    pub(crate) fn create_branch(&self, starts: &[ApprovedEpochStart]) -> Option<Self> {
+        let previous = self.get_epoch(starts.first()?.start.config.epoch.checked_sub(1)?)?;
+        let branch = Self(Arc::new(EpochNode::new(previous.clone(), None)));
+        branch.add_epoch_starts(starts).ok().map(|()| branch)
+    }
+
     /// The epoch with `number`, if it is known.
     pub fn get_epoch(&self, number: u32) -> Option<&Epoch> {
         self.find_node(number).map(|node| &node.epoch)
@@ -222,6 +233,7 @@ impl FinalityVerifier {
             epoch: latest.number(),
             epoch_id: latest.id,
             epoch_starts,
+            state_proof: Vec::new(),
         }
     }
 
@@ -274,15 +286,15 @@ impl FinalityVerifier {
     }
 
     /// Whether a known epoch start excludes the block from the chain: the block is past the end of
-    /// its epoch, before its beginning, or on an abandoned fork, as its hash or its time shows.
+    /// its epoch, before its beginning, or on an abandoned fork, as its hash, time or branch tag shows.
     pub fn is_dropped(&self, summary: &BlockSummary) -> bool {
-        (self.iter_starts()).any(|approved| drops_block(&approved.start, summary))
+        (self.iter_starts()).any(|approved| self.drops_block(&approved.start, summary))
     }
 
     /// Whether operators have dropped the block. Only a recovery drops a block that was final.
     pub fn is_abandoned(&self, summary: &BlockSummary) -> bool {
         self.iter_starts().any(|ApprovedEpochStart { start, .. }| {
-            start.reason == StartReason::Recovery && drops_block(start, summary)
+            start.reason == StartReason::Recovery && self.drops_block(start, summary)
         })
     }
 
@@ -394,6 +406,35 @@ impl FinalityVerifier {
         finality.encode()
     }
 
+    fn drops_block(&self, start: &EpochStart, summary: &BlockSummary) -> bool {
+        if summary.epoch >= start.config.epoch {
+            return summary.epoch == start.config.epoch && summary.height <= start.parent_height;
+        }
+        summary.height > start.parent_height
+            || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
+            || (start.iter_ancestor_times()).any(|(height, time_ms)| {
+                height.cmp(&summary.height) != time_ms.cmp(&summary.time_ms)
+            })
+            || (!start.get_abandoned_blocks().is_empty()
+                && start.dropped_blocks.binary_search(&summary.hash()).is_ok())
+            || self.has_other_branch_tag(start, summary)
+    }
+
+    /// Whether the block follows another resumption than the kept chain of `start` has at its height.
+    fn has_other_branch_tag(&self, start: &EpochStart, summary: &BlockSummary) -> bool {
+        let resumptions = start.iter_resumptions();
+        let Some((_, time_ms)) = resumptions
+            .take_while(|(height, _)| *height <= summary.height)
+            .last()
+        else {
+            return false;
+        };
+        // The last block of an epoch has no tag, and the next start names it.
+        set_branch_tag(summary.state_hash, time_ms) != summary.state_hash
+            && (self.get_epoch(summary.epoch)).is_some_and(|epoch| epoch.config.has_v4_rules())
+            && (self.iter_epochs()).all(|epoch| epoch.parent_hash != summary.hash())
+    }
+
     fn iter_nodes(&self) -> impl Iterator<Item = &EpochNode> {
         iter::successors(Some(&*self.0), |node| Some(&*node.next.get()?.1))
     }
@@ -406,18 +447,6 @@ impl FinalityVerifier {
     fn find_node(&self, number: u32) -> Option<&EpochNode> {
         self.iter_nodes().find(|node| node.epoch.number() == number)
     }
-}
-
-fn drops_block(start: &EpochStart, summary: &BlockSummary) -> bool {
-    if summary.epoch >= start.config.epoch {
-        return summary.epoch == start.config.epoch && summary.height <= start.parent_height;
-    }
-    summary.height > start.parent_height
-        || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
-        || (start.iter_ancestor_times())
-            .any(|(height, time_ms)| height.cmp(&summary.height) != time_ms.cmp(&summary.time_ms))
-        || (!start.get_abandoned_blocks().is_empty()
-            && start.dropped_blocks.binary_search(&summary.hash()).is_ok())
 }
 
 /// The last block of the hash chain from `summary` through `descendants`, unless it is broken.

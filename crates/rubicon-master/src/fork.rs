@@ -5,7 +5,10 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{ApprovedEpochStart, DecodeError, StartReason, decode, encode};
 
-use crate::{BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterState};
+use crate::{
+    BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterState, StateProof,
+    finality::OTHER_STARTS_FORMAT,
+};
 
 const EVIDENCE_FORMAT_VERSION: u8 = 1;
 const MAX_REMEMBERED_BLOCKS: usize = 256;
@@ -89,7 +92,8 @@ pub struct ForkEvidence {
     /// The block that the first process to notice already knew.
     pub known: ProvenBlock,
     /// The block that it refused. It repeats `known` if the other branch is an upgrade's start, which
-    /// has only the hash of its parent.
+    /// has only the hash of its parent. If both branches have started an epoch, its proof
+    /// [carries its own starts](Self::find_other_start).
     pub conflicting: ProvenBlock,
 }
 
@@ -127,6 +131,25 @@ impl ForkEvidence {
             conflicting: ProvenBlock::from_epoch_start(approved).unwrap_or_else(|| known.clone()),
         };
         (!evidence.is_resolved(verifier)).then_some(evidence)
+    }
+
+    /// The unverified evidence that the branch of `other`, which has the epoch `starts`, has started
+    /// an epoch in another way than that of `verifier` and `known`.
+    pub fn find_other_start(
+        verifier: &FinalityVerifier,
+        known: ProvenBlock,
+        other: ProvenBlock,
+        starts: &[ApprovedEpochStart],
+    ) -> Option<Self> {
+        let index = (starts.iter()).position(|approved| is_other_start(verifier, approved))?;
+        let finality = encode(&(OTHER_STARTS_FORMAT, &starts[index..], other.finality));
+        let conflicting = ProvenBlock::new(other.summary, FinalityProof(finality));
+        Some(Self { known, conflicting })
+    }
+
+    /// The starts and the proof that [`Self::find_other_start`] has given `conflicting`.
+    fn decode_other_starts(&self) -> Option<(Vec<ApprovedEpochStart>, FinalityProof)> {
+        decode((self.conflicting.finality.0).strip_prefix(&[OTHER_STARTS_FORMAT])?).ok()
     }
 
     /// Encodes the evidence, prefixed with its format version.
@@ -175,6 +198,16 @@ impl ForkEvidence {
                     .verify_signatures(&block.summary, &block.finality)
                     .is_ok()
         };
+        if let Some((starts, proof)) = self.decode_other_starts() {
+            // An approved plan may have been abandoned, so only a final block shows a second branch.
+            let summary = &self.conflicting.summary;
+            return (starts.first()).is_some_and(|first| {
+                is_other_start(verifier, first) && summary.epoch >= first.start.config.epoch
+            }) && !self.is_resolved(verifier)
+                && is_signed(&self.known)
+                && (verifier.create_branch(&starts))
+                    .is_some_and(|branch| branch.verify_proof(summary, &proof).is_ok());
+        }
         // Only the start shows that a block is past the end of its epoch.
         let is_past_end = Self::find_conflicting_start(verifier, &self.known)
             .is_some_and(|evidence| evidence.conflicting.summary == self.conflicting.summary);
@@ -186,10 +219,24 @@ impl ForkEvidence {
 
     /// Whether a recovery has already chosen between the two branches, or retired keys signed one.
     pub fn is_resolved(&self, verifier: &FinalityVerifier) -> bool {
+        if let Some((starts, _)) = self.decode_other_starts()
+            && let Some(first) = starts.first()
+        {
+            let common_epoch = first.start.config.epoch.saturating_sub(1);
+            return verifier.is_retired(common_epoch)
+                || (verifier.iter_starts_after(common_epoch))
+                    .any(|approved| approved.start.reason == StartReason::Recovery);
+        }
         [&self.known, &self.conflicting]
             .iter()
             .any(|block| verifier.is_abandoned(&block.summary) || block.may_be_off_chain(verifier))
     }
+}
+
+/// Whether `verifier` knows another start of the epoch of `approved`.
+fn is_other_start(verifier: &FinalityVerifier, approved: &ApprovedEpochStart) -> bool {
+    (verifier.get_epoch(approved.start.config.epoch))
+        .is_some_and(|epoch| epoch.id != approved.start.hash())
 }
 
 /// Compares each final block with those seen before. After a conflict it refuses every block,
@@ -209,6 +256,11 @@ impl ForkDetector {
     /// The evidence of a fork that no known recovery has resolved.
     pub fn get_evidence(&self, verifier: &FinalityVerifier) -> Option<Arc<ForkEvidence>> {
         (self.evidence.clone()).filter(|evidence| !evidence.is_resolved(verifier))
+    }
+
+    /// The highest block that came with its state.
+    pub fn prove_newest_state(&self) -> Option<StateProof> {
+        StateProof::from_block(self.newest_state.clone()?)
     }
 
     /// Records a block that the caller has verified. Blocks may come in any order, with gaps.

@@ -3,10 +3,14 @@
 //! Validators that resume from a backup continue an old block after a gap in time. Their branch
 //! therefore lists an outage that the original chain lacks, and two states show that they are on
 //! different branches even when every block between them has been pruned.
+//!
+//! From protocol version 4 a block's `state_hash` ends with a *branch tag*, which names its last outage.
+//! A list of outages then decides whether a single summary is on its branch.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_types::Hash;
 
 use crate::BlockSummary;
 
@@ -20,6 +24,15 @@ pub const MAX_ANCESTOR_TIMES: usize = 2 * MAX_OUTAGES + SAMPLE_COUNT;
 
 /// The smallest gap that the list records. The state hash depends on it.
 pub(crate) const MIN_OUTAGE_MS: u64 = 3_000;
+
+/// The index of the branch tag in a state hash. The bytes before it are a 224-bit hash.
+const BRANCH_TAG_OFFSET: usize = 28;
+
+/// Replaces the end of `state_hash` with the low 32 bits of the time at which its branch last resumed.
+pub(crate) fn set_branch_tag(mut state_hash: Hash, resumption_time_ms: u64) -> Hash {
+    state_hash.0[BRANCH_TAG_OFFSET..].copy_from_slice(&(resumption_time_ms as u32).to_le_bytes());
+    state_hash
+}
 
 /// The first block after an outage.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,6 +53,11 @@ impl Outages {
         self.0.push(Resumption { height, time_ms });
     }
 
+    /// The height and `time_ms` of the first block after each listed outage, ascending.
+    pub fn iter_resumptions(&self) -> impl DoubleEndedIterator<Item = (u64, u64)> {
+        self.0.iter().map(|entry| (entry.height, entry.time_ms))
+    }
+
     /// The heights and times that tell this chain from its forks. `ancestors` are consecutive, and begin
     /// with this state's block. A fork that ran during an outage is out of order with a block next to that
     /// outage. One that ran at the same time lags or leads, which the evenly spaced samples show.
@@ -49,7 +67,7 @@ impl Outages {
             .filter(|block| self.0.iter().any(|entry| entry.height == block.height + 1));
         (samples.chain(last_blocks))
             .map(|block| (block.height, block.time_ms))
-            .chain(self.0.iter().map(|entry| (entry.height, entry.time_ms)))
+            .chain(self.iter_resumptions())
             .collect()
     }
 

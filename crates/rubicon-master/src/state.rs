@@ -9,7 +9,7 @@ use rubicon_types::{
 
 use crate::{
     CertifiedHeader, Failover, Handover, LiveClock, MasterBlock, Outages, Readiness, congestion,
-    outages::MIN_OUTAGE_MS,
+    outages::{MIN_OUTAGE_MS, set_branch_tag},
     ownership::{OUTAGE_GAP_MS, OwnershipContext, ReadinessEffect},
 };
 
@@ -153,6 +153,18 @@ impl MasterState {
     /// Commits to every field but `block_hash`, which itself commits to this hash. To verify a
     /// state from a peer, use [`is_result_of`](Self::is_result_of).
     pub fn hash(&self) -> Hash {
+        // The block that ends an epoch has the next epoch's configuration, but not its rules.
+        let ends_epoch =
+            (self.handover.previous.as_ref()).is_some_and(|(_, height)| *height == self.height);
+        match self.outages.0.last() {
+            Some(resumption) if self.config.has_v4_rules() && !ends_epoch => {
+                set_branch_tag(self.hash_fields(), resumption.time_ms)
+            }
+            _ => self.hash_fields(),
+        }
+    }
+
+    fn hash_fields(&self) -> Hash {
         let Self {
             height,
             block_hash: _,

@@ -37,6 +37,15 @@ impl StateProof {
         }
     }
 
+    /// Returns `None` if `block` has no state.
+    pub(crate) fn from_block(block: ProvenBlock) -> Option<Self> {
+        Some(Self {
+            state: block.state?,
+            summary: block.summary,
+            finality: block.finality,
+        })
+    }
+
     /// The master block, which is not yet verified.
     pub fn summary(&self) -> &BlockSummary {
         &self.summary

@@ -1,6 +1,7 @@
 //! Checking a plan on an operator's own machine, and signing it.
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -17,7 +18,7 @@ use crate::{
     assembly::Assembly,
     branch::Branch,
     loss::DroppedHistory,
-    plan::check_known_members,
+    plan::{check_known_members, list_resumptions},
     sources::{check_stopped, list_local_replicas},
     survey::list_branches,
 };
@@ -84,8 +85,8 @@ pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Re
     files::write_json(&path, start)
 }
 
-/// A false time would drop blocks of the kept chain.
-async fn check_ancestor_times(
+/// A false time or resumption would drop blocks of the kept chain, and a missing one would keep those of a fork.
+async fn check_ancestry(
     start: &EpochStart,
     kept: &Branch<'_, impl Application>,
     state: &MasterState,
@@ -97,6 +98,25 @@ async fn check_ancestor_times(
                 || (kept.read_summary(height).await?)
                     .is_some_and(|summary| summary.time_ms == time_ms),
             "the plan's dropped_blocks gives master block {height} the time_ms {time_ms}, which the kept branch does not show"
+        );
+    }
+    let (resumptions, expected) = (
+        Vec::from_iter(start.iter_resumptions()),
+        list_resumptions(state),
+    );
+    ensure!(
+        resumptions == expected,
+        "the plan's dropped_blocks has the resumptions {resumptions:?}; expected {expected:?}"
+    );
+    // Release 0.5.0 writes none of these entries, and cannot recover a chain of protocol version 4.
+    let has_entries = start.get_abandoned_blocks().len() < start.dropped_blocks.len();
+    if has_entries || start.config.has_v4_rules() {
+        let times = BTreeSet::from_iter(start.iter_ancestor_times());
+        ensure!(
+            start.get_nonce().is_some()
+                && start.get_payments_hash().is_some()
+                && times.is_superset(&outage_times),
+            "the plan's dropped_blocks lacks its nonce, its payments hash or the time of an outage; propose it again"
         );
     }
     Ok(())
@@ -222,7 +242,7 @@ impl Plan {
         let loss = dropped.measure_loss();
         loss.check_consent(drops_final_blocks)?;
         dropped.check_start(&self.start)?;
-        check_ancestor_times(&self.start, &chosen, state).await?;
+        check_ancestry(&self.start, &chosen, state).await?;
         let unconfirmed_count = dropped
             .check_payments(&sources, &self.directory, &self.start)
             .await?;

@@ -6,12 +6,12 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rubicon_master::MAX_ANCESTOR_TIMES;
+use rubicon_master::{MAX_ANCESTOR_TIMES, MAX_OUTAGES};
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS, ShardId};
 use serde::Serialize;
 
-/// The other entries are the ancestor times, the nonce and the payments hash.
-const MAX_ABANDONED_BLOCKS: usize = MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - 2;
+/// The other entries are the ancestor times, the resumptions, the nonce and the payments hash.
+const MAX_ABANDONED_BLOCKS: usize = MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - 2;
 pub(crate) const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
 
 /// The known final history that a recovery drops.

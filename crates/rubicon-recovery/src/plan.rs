@@ -8,7 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
-use rubicon_master::{BlockSummary, FinalityVerifier};
+use rubicon_master::{BlockSummary, FinalityVerifier, MasterState};
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, RETIRED_DIRECTORY_PREFIX, Store, StoreConfig};
 use rubicon_types::{
@@ -121,6 +121,7 @@ impl Plan {
             .await?;
         let mut start = create_start(finality, candidate);
         start.set_ancestor_times(candidate.state.outages.select_ancestor_times(&ancestors));
+        start.set_resumptions(list_resumptions(&candidate.state));
         start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
         let unrestricted_until_ms =
@@ -308,6 +309,14 @@ fn create_config(finality: &FinalityVerifier, parent_height: u64) -> EpochConfig
             .find_epoch_at(parent_height.saturating_add(1))
             .config)
             .create_successor()
+    }
+}
+
+/// The resumptions of a start whose parent has `state`. Blocks before protocol version 4 name none.
+pub(crate) fn list_resumptions(state: &MasterState) -> Vec<(u64, u64)> {
+    match state.config.has_v4_rules() {
+        true => state.outages.iter_resumptions().collect(),
+        false => Vec::new(),
     }
 }
 

@@ -21,6 +21,10 @@ pub struct Checkpoint {
     pub epoch_id: Hash,
     /// The start of each epoch after the first, oldest first.
     pub epoch_starts: Vec<ApprovedEpochStart>,
+    /// If not empty, the `StateProof` of a final master block. It tells the holder's branch from
+    /// another one of the same epoch.
+    #[serde(default, with = "hex", skip_serializing_if = "Vec::is_empty")]
+    pub state_proof: Vec<u8>,
 }
 
 impl Checkpoint {

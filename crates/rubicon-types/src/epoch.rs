@@ -67,8 +67,8 @@ pub struct EpochStart {
     pub parent_hash: Hash,
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
     /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce),
-    /// [payments hash](Self::set_payments_hash), [ancestor times](Self::set_ancestor_times) and
-    /// [resend rules](Self::set_resend_rules) here.
+    /// [payments hash](Self::set_payments_hash), [ancestor times](Self::set_ancestor_times),
+    /// [resend rules](Self::set_resend_rules) and [resumptions](Self::set_resumptions) here.
     pub dropped_blocks: Vec<Hash>,
 }
 

@@ -12,6 +12,7 @@ const NONCE_TAG: u8 = 0;
 const PAYMENTS_HASH_TAG: u8 = 1;
 const ANCESTOR_TIME_TAG: u8 = 2;
 const RESEND_RULE_TAG: u8 = 3;
+const RESUMPTION_TAG: u8 = 4;
 
 /// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -60,6 +61,17 @@ impl EpochStart {
         self.set_values(ANCESTOR_TIME_TAG, times.into_iter().map(join_halves));
     }
 
+    /// The height and `time_ms` of the first block after each of the kept chain's last outages, ascending.
+    pub fn iter_resumptions(&self) -> impl Iterator<Item = (u64, u64)> {
+        self.iter_values(RESUMPTION_TAG).map(split_value)
+    }
+
+    /// From protocol version 4 a block names its last resumption, so the start drops each block that
+    /// names another than `resumptions` have at its height. They must be consecutive, and end with the parent's.
+    pub fn set_resumptions(&mut self, resumptions: impl IntoIterator<Item = (u64, u64)>) {
+        self.set_values(RESUMPTION_TAG, resumptions.into_iter().map(join_halves));
+    }
+
     /// The rules that shard owners apply to dropped externals.
     pub fn iter_resend_rules(&self) -> impl Iterator<Item = ResendRule> {
         (self.iter_values(RESEND_RULE_TAG).map(split_value)).map(|(id, predecessor_id)| {
@@ -84,9 +96,10 @@ impl EpochStart {
     }
 
     fn iter_values(&self, tag: u8) -> impl Iterator<Item = u128> {
-        (self.dropped_blocks.iter().map_while(decode_entry))
-            .take_while(move |(entry_tag, _)| *entry_tag <= tag)
-            .filter_map(move |(entry_tag, value)| (entry_tag == tag).then_some(value))
+        let first_entry = encode_entry(tag, 0);
+        let index = (self.dropped_blocks).partition_point(|entry| *entry < first_entry);
+        (self.dropped_blocks[index..].iter().map_while(decode_entry))
+            .map_while(move |(entry_tag, value)| (entry_tag == tag).then_some(value))
     }
 
     fn set_values(&mut self, tag: u8, values: impl IntoIterator<Item = u128>) {

@@ -13,7 +13,7 @@ use rubicon_master::{
 };
 use rubicon_types::{
     AccountState, Address, ByteReader, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf,
-    ShardId, verify_outcomes,
+    ShardId, encode, verify_outcomes,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -196,6 +196,11 @@ impl Verifier {
             .map_err(ProofError::from_reason)?;
         let _ = (self.lock_verified().forks).observe_evidence(&self.finality, evidence);
         Ok(())
+    }
+
+    /// The encoded [`StateProof`] of the highest master state that this verifier has verified.
+    pub(crate) fn encode_newest_state(&self) -> Option<Vec<u8>> {
+        Some(encode(&self.lock_verified().forks.prove_newest_state()?))
     }
 
     pub(crate) fn get_newest_position(&self) -> MasterPosition {

@@ -182,7 +182,7 @@ impl StartGate {
     /// Records the valid content of one report, and returns its `lacks_chain`.
     async fn request_report(&self, witness: NodeId) -> Option<bool> {
         let node = &self.chain.node;
-        let report = fetch_report(node, witness).await?;
+        let report = fetch_report(node, witness, node.members.epoch.number()).await?;
         install_epoch_starts(&self.chain, &report.epoch_starts).await;
         if let Some(block) = &report.block {
             // A witness that has just started may know the start of that epoch at the next request.

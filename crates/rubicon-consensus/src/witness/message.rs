@@ -21,9 +21,13 @@ pub(crate) struct WitnessReport {
     pub lacks_chain: bool,
 }
 
-/// Returns `None` if the request fails or the response is malformed.
-pub(super) async fn fetch_report(node: &Node, witness: NodeId) -> Option<WitnessReport> {
-    let payload = encode(&node.members.epoch.number()).into();
+/// Asks for the starts after `epoch`. Returns `None` if the request fails or the response is malformed.
+pub(super) async fn fetch_report(
+    node: &Node,
+    witness: NodeId,
+    epoch: u32,
+) -> Option<WitnessReport> {
+    let payload = encode(&epoch).into();
     let timeout = Duration::from_millis(REQUEST_TIMEOUT_MS);
     let response = (node.network).request(witness, Channel::WitnessReport, payload, timeout);
     decode(&response.await.ok()?).ok()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_network::{Channel, Network, Requests};
 use rubicon_runtime::Priority;
-use rubicon_types::{NodeId, Role, decode, encode};
+use rubicon_types::{NodeId, Role, StartReason, decode, encode};
 
 use super::message::{Comparison, WitnessReport, fetch_report};
 use crate::{ancestry::read_ancestor, chain::Chain, epochs::install_epoch_starts, machine::Event};
@@ -59,15 +59,22 @@ pub(crate) fn start_comparing(chain: &Arc<Chain>) {
                 chain.node.members.get_role(origin)
                 && let Ok(block) = decode::<ProvenBlock>(&payload)
             {
-                if block.summary.epoch > chain.epochs.verified.latest_epoch().number() {
+                let is_later_epoch =
+                    block.summary.epoch > chain.epochs.verified.latest_epoch().number();
+                // The witness may know an epoch start without which the conflict does not verify.
+                let head = (chain.get_head().create_checkpoint()).filter(|_| chain.is_halted());
+                let conflict = find_conflict(&chain, block).await;
+                let (has_conflict, conflicting) = match conflict {
+                    Some(evidence) => (true, halt_on_evidence(&chain, evidence).await),
+                    None => (false, None),
+                };
+                // A conflict that does not verify may be with a block of an epoch that this chain lacks.
+                if is_later_epoch || (has_conflict && conflicting.is_none() && head.is_none()) {
                     (chain.node.runtime)
                         .spawn("witness_starts", learn_starts(Arc::clone(&chain), origin));
                 }
-                // The witness may know an epoch start without which the conflict does not verify.
-                let head = (chain.get_head().create_checkpoint()).filter(|_| chain.is_halted());
                 let comparison = Comparison {
-                    conflicting: (halt_on_conflict(&chain, block).await)
-                        .or_else(|| Some(head?.to_proven_block())),
+                    conflicting: conflicting.or_else(|| Some(head?.to_proven_block())),
                     is_synced: chain.is_synced(),
                 };
                 responder.respond(encode(&comparison).into());
@@ -76,24 +83,44 @@ pub(crate) fn start_comparing(chain: &Arc<Chain>) {
     });
 }
 
-/// Fetches the epoch starts of `witness`. If one excludes the head, the process halts.
+/// Fetches the epoch starts of `witness`. If one excludes the head or a known start, the process halts.
 async fn learn_starts(chain: Arc<Chain>, witness: NodeId) {
-    if let Some(report) = fetch_report(&chain.node, witness).await {
+    // No start before the latest recovery proves a fork.
+    let verifier = &chain.node.members.finality;
+    let recoveries = (verifier.iter_starts_after(0))
+        .filter(|approved| approved.start.reason == StartReason::Recovery);
+    let epoch = recoveries
+        .last()
+        .map_or(0, |approved| approved.start.config.epoch);
+    let Some(report) = fetch_report(&chain.node, witness, epoch).await else {
+        return;
+    };
+    if let (Some(head), Some(block)) = (chain.get_head().create_checkpoint(), report.block)
+        && let Some(evidence) = ForkEvidence::find_other_start(
+            verifier,
+            head.to_proven_block(),
+            block,
+            &report.epoch_starts,
+        )
+    {
+        halt_on_evidence(&chain, evidence).await;
+    } else {
         install_epoch_starts(&chain, &report.epoch_starts).await;
     }
 }
 
-/// If the unverified block `known` proves a fork, halts and returns the block that it conflicts with.
-async fn halt_on_conflict(chain: &Chain, known: ProvenBlock) -> Option<ProvenBlock> {
+/// The unverified evidence that the block `known` is not on this process's chain.
+async fn find_conflict(chain: &Chain, known: ProvenBlock) -> Option<ForkEvidence> {
     let conflicting = match read_ancestor(chain, known.summary.height).await {
         Some(ancestor) => ancestor,
         None => chain.get_head().create_checkpoint()?.to_proven_block(),
     };
-    known.conflicts_with(&conflicting).then_some(())?;
-    let (evidence, verifier) = (
-        ForkEvidence { known, conflicting },
-        chain.node.members.finality.clone(),
-    );
+    (known.conflicts_with(&conflicting)).then_some(ForkEvidence { known, conflicting })
+}
+
+/// If `evidence` is valid, halts and returns its conflicting block.
+async fn halt_on_evidence(chain: &Chain, evidence: ForkEvidence) -> Option<ProvenBlock> {
+    let verifier = chain.node.members.finality.clone();
     let verify = move || evidence.verify(&verifier).then_some(evidence);
     let evidence = (chain.node.runtime.compute(Priority::Background, verify)).await?;
     (chain

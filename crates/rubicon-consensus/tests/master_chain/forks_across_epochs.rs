@@ -122,50 +122,43 @@ fn collator_that_knows_a_later_epoch_halts_the_fork() {
     }
 }
 
-/// Expected failures for the README's known issues.
-mod known_issues {
-    use super::*;
-
-    /// operations-7: the evidence of a fork has no format for two starts of one epoch.
-    #[test]
-    #[should_panic(expected = "a fork on which both branches have started an epoch runs on")]
-    fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
-        simulate(1, |context| async move {
-            let (mut cluster, verifier, newest) =
-                create_fork(context, StartReason::Migration).await;
-            cluster
-                .sleep_ms(1_100 - cluster.runtime.now_ms() % 600)
-                .await;
-            // The cluster does not tell the views of two epochs apart.
-            cluster.observations.lock().allows_conflicts = true;
-            let parent = cluster.get_chain(0).get_state();
-            let start = EpochStart {
-                parent_height: parent.height,
-                parent_hash: parent.block_hash,
-                ..verifier.list_epoch_starts().remove(0).start
-            };
-            let approve = |index: u16| start.approve(index, &derive_key(index.into()));
-            let starts = [ApprovedEpochStart::new(
-                start.clone(),
-                (0..4).map(approve).collect(),
-            )];
-            for node in 0..ARCHIVER.0.into() {
-                let store = cluster.get_process(node).store.as_ref().unwrap();
-                append_epoch_starts(store, &starts, 2);
-                store.sync().await.unwrap();
-            }
-            cluster.crash_all();
-            for node in 0..ARCHIVER.0.into() {
-                cluster.start_node(node).await;
-            }
-            cluster.wait_for_progress(5_000).await;
-            let network = cluster.fabric.start_node(&cluster.runtime, ARCHIVER);
-            Witness::start(&cluster.runtime, &network, verifier).record_block(Some(newest));
-            cluster.sleep_ms(10_000).await;
-            assert!(
-                cluster.get_chain(0).get_fork_evidence().is_some(),
-                "a fork on which both branches have started an epoch runs on"
-            );
-        });
-    }
+#[test]
+fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
+    simulate(1, |context| async move {
+        let (mut cluster, verifier, newest) = create_fork(context, StartReason::Migration).await;
+        cluster
+            .sleep_ms(1_100 - cluster.runtime.now_ms() % 600)
+            .await;
+        // The cluster does not tell the views of two epochs apart.
+        cluster.observations.lock().allows_conflicts = true;
+        let parent = cluster.get_chain(0).get_state();
+        let start = EpochStart {
+            parent_height: parent.height,
+            parent_hash: parent.block_hash,
+            ..verifier.list_epoch_starts().remove(0).start
+        };
+        let approve = |index: u16| start.approve(index, &derive_key(index.into()));
+        let starts = [ApprovedEpochStart::new(
+            start.clone(),
+            (0..4).map(approve).collect(),
+        )];
+        for node in 0..ARCHIVER.0.into() {
+            let store = cluster.get_process(node).store.as_ref().unwrap();
+            append_epoch_starts(store, &starts, 2);
+            store.sync().await.unwrap();
+        }
+        cluster.crash_all();
+        for node in 0..ARCHIVER.0.into() {
+            cluster.start_node(node).await;
+        }
+        cluster.wait_for_progress(5_000).await;
+        let network = cluster.fabric.start_node(&cluster.runtime, ARCHIVER);
+        Witness::start(&cluster.runtime, &network, verifier).record_block(Some(newest));
+        cluster.sleep_ms(10_000).await;
+        assert!(
+            cluster.get_chain(0).get_fork_evidence().is_some(),
+            "a fork on which both branches have started an epoch runs on"
+        );
+        check_halt(&mut cluster, 6).await;
+    });
 }

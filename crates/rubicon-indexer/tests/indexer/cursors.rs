@@ -4,6 +4,7 @@ use tempfile::tempdir;
 
 use crate::{
     chain::{MockChain, create_transfers},
+    cluster::wait_until,
     create_statement_request,
     faults::{read_amounts, recover_onto},
 };
@@ -40,13 +41,41 @@ async fn old_cursor_of_an_abandoned_branch_is_refused() {
     recover_onto(&kept, &kept, dropped_hashes);
     let config = kept.cluster.create_config(directories[1].path());
     let (_running, client) = kept.cluster.connect_indexer(config).await;
-    crate::cluster::wait_until(async || read_amounts(&client, &cursor).await.err()?.resume_point)
-        .await;
+    wait_until(async || read_amounts(&client, &cursor).await.err()?.resume_point).await;
     let amounts = read_amounts(&client, &cursor[..8]).await;
     assert!(
         amounts.is_err(),
         "a 0.4.0 cursor of an abandoned branch is accepted, and gives {amounts:?}"
     );
+}
+
+#[tokio::test]
+async fn old_cursor_of_an_unlisted_branch_is_refused() {
+    let mut cursors = Vec::new();
+    for (amount, is_kept) in [(10, false), (20, true)] {
+        let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+        chain.submit_payment(0, create_transfers(&[(1, amount)]));
+        chain.run_ticks(4);
+        if is_kept {
+            recover_onto(&chain, &chain, Vec::new());
+        }
+        let config = chain.cluster.create_config(directory.path());
+        let (_running, client) = chain.cluster.connect_indexer(config).await;
+        let request = create_statement_request(1);
+        cursors.push(
+            wait_until(async || client.get_statement(&request).await.ok())
+                .await
+                .next_cursor,
+        );
+        if is_kept {
+            wait_until(async || read_amounts(&client, &cursors[0]).await.err()?.resume_point).await;
+            let amounts = read_amounts(&client, &cursors[0][..8]).await;
+            assert!(
+                amounts.is_err(),
+                "a 0.4.0 cursor of an unlisted branch is accepted"
+            );
+        }
+    }
 }
 
 #[tokio::test]

@@ -271,11 +271,9 @@ async fn recovery_fails_cursors_into_dropped_blocks_and_saves_their_payments() {
     // The start lists no dropped block, but the cursor can still be of a branch that it did not see.
     wait_until(async || (read_amounts(&client, &point.cursor).await.ok()? == [100]).then_some(()))
         .await;
-    // The first 8 bytes of a cursor are the cursor of version 0.4.0.
-    for cursor in [&cursors[0][..], &cursors[0][..8]] {
-        assert!(read_amounts(&client, cursor).await.unwrap().is_empty());
-    }
-    for cursor in [&cursors[1], &cursors[1][..8]] {
+    assert!(read_amounts(&client, &cursors[0]).await.unwrap().is_empty());
+    // The first 8 bytes of a cursor are the cursor of version 0.4.0, which names no branch.
+    for cursor in [&cursors[0][..8], &cursors[1], &cursors[1][..8]] {
         let error = read_amounts(&client, cursor).await.unwrap_err();
         assert_eq!(error.resume_point.unwrap(), point);
     }

@@ -7,7 +7,6 @@ mod cursors;
 mod damage;
 mod evidence;
 mod faults;
-mod known_issues;
 mod migration;
 mod rebuild;
 mod restarts;

@@ -82,6 +82,31 @@ fn unlisted_abandoned_block_fails_verification() {
     assert!(!original[10..].iter().any(|block| block.is_valid(&verifier)));
 }
 
+#[test]
+fn fork_during_an_outage_below_the_known_ancestors_fails_verification() {
+    let ([original, abandoned], verifier) = (create_fork(45_000), create_verifier());
+    let kept = extend_chain(&original, &[200_000, 600]);
+    recover_with_times(&verifier, &kept[40..]);
+    assert!(kept.iter().all(|block| block.is_valid(&verifier)));
+    assert!(
+        !abandoned[30].is_valid(&verifier),
+        "an abandoned block verifies as final"
+    );
+}
+
+#[test]
+fn concurrent_fork_between_the_listed_times_fails_verification() {
+    let ([abandoned, kept], verifier) = (create_fork(3_000), create_verifier());
+    recover_with_times(&verifier, &kept[99..]);
+    let [kept_result, abandoned_result] = [&kept[30], &abandoned[30]]
+        .map(|block| verifier.verify_proof(&block.summary, &block.finality));
+    assert_eq!(kept_result, Ok(()));
+    assert!(
+        abandoned_result.is_err(),
+        "an abandoned block verifies as final"
+    );
+}
+
 fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, times: BTreeSet<(u64, u64)>) {
     let mut start = EpochStart {
         previous_id: verifier.latest_epoch().id,
@@ -91,6 +116,11 @@ fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, times: BTre
         parent_hash: parent.summary.hash(),
         dropped_blocks: Vec::new(),
     };
+    if let Some(state) =
+        (parent.state.as_ref()).filter(|state| !times.is_empty() && state.config.has_v4_rules())
+    {
+        start.set_resumptions(state.outages.iter_resumptions());
+    }
     start.set_ancestor_times(times);
     let approvals = vec![start.approve(0, &create_validator_key(0))];
     (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();

@@ -583,3 +583,56 @@ fn retired_keys_cannot_halt_the_chain_through_an_ancestor_of_an_earlier_epoch() 
     let actual = [1, 2, 3, 4, 5].map(|epoch| verifier.is_retired(epoch));
     assert_eq!(actual, [true, true, true, false, false]);
 }
+
+#[test]
+fn two_starts_of_one_epoch_are_a_fork_once_the_other_has_a_final_block() {
+    let chain = start_chain();
+    let run_branch = |edit_config: Edit| {
+        let verifier = FinalityVerifier::new(&chain.genesis);
+        let (last, state, start) = run_change(&chain.state, &verifier, edit_config);
+        verifier.add_epoch_starts(&[start]).unwrap();
+        let (block, state) = (state.build_block(&state.config, 0, vec![], vec![])).unwrap();
+        let blocks = [last, finalize_block(&verifier, block)];
+        (verifier, blocks.each_ref().map(ProvenBlock::from), state)
+    };
+    let (verifier, [_, known], state) = run_branch(replace_validator);
+    let (other, [last, first], _) = run_branch(|config| set_validator(config, 0, NEW_KEY));
+    let find_evidence = |block: &ProvenBlock, starts: &[ApprovedEpochStart]| {
+        ForkEvidence::find_other_start(&verifier, known.clone(), block.clone(), starts)
+    };
+    let starts = other.list_epoch_starts();
+    let evidence = find_evidence(&first, &starts).unwrap();
+    assert!(evidence.verify(&verifier) && !evidence.verify(&other));
+    assert_eq!(find_evidence(&known, &verifier.list_epoch_starts()), None);
+    let mut forged_starts = starts.clone();
+    forged_starts[0].start.parent_height += 1;
+    for (block, starts) in [
+        (&last, &starts),
+        (&known, &starts),
+        (&first, &forged_starts),
+    ] {
+        assert!(!find_evidence(block, starts).unwrap().verify(&verifier));
+    }
+
+    // A recovery keeps the blocks that ended an epoch, and resolves the fork.
+    let mut start = EpochStart {
+        previous_id: verifier.latest_epoch().id,
+        reason: StartReason::Recovery,
+        config: Arc::new(state.config.create_successor()),
+        parent_height: state.height,
+        parent_hash: state.block_hash,
+        dropped_blocks: Vec::new(),
+    };
+    start.set_resumptions(state.outages.iter_resumptions());
+    let (_, kept, _) = run_branch(replace_validator);
+    let keys = list_quorum_keys(&verifier);
+    let approvals = Vec::from_iter(
+        (0..)
+            .zip(&keys)
+            .map(|(index, key)| start.approve(index, key)),
+    );
+    (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
+    assert!(evidence.is_resolved(&verifier) && !evidence.verify(&verifier));
+    assert!(kept.iter().all(|block| block.is_valid(&verifier)));
+    assert!((chain.blocks.iter()).all(|block| !verifier.is_dropped(&block.summarize())));
+}

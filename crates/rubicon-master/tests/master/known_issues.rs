@@ -1,6 +1,6 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_master::VoteSigner;
+use rubicon_master::{MAX_OUTAGES, VoteSigner};
 use rubicon_types::{ShardId, TICK_MS, VoteScheme};
 
 use crate::{
@@ -8,31 +8,16 @@ use crate::{
     forks::{create_fork, create_verifier, extend_chain, recover_with_times},
 };
 
-/// plans-4: a state has the time of the block after an outage, but not that of the block before it.
+/// suspected-4: a state lists only its last 64 outages.
 #[test]
 #[should_panic(expected = "an abandoned block verifies as final")]
-fn fork_during_an_outage_below_the_known_ancestors_fails_verification() {
+fn fork_before_the_listed_outages_fails_verification() {
     let ([original, abandoned], verifier) = (create_fork(45_000), create_verifier());
-    let kept = extend_chain(&original, &[200_000, 600]);
+    let kept = extend_chain(&original, &[200_000; MAX_OUTAGES]);
     recover_with_times(&verifier, &kept[40..]);
     assert!(kept.iter().all(|block| block.is_valid(&verifier)));
     assert!(
         !abandoned[30].is_valid(&verifier),
-        "an abandoned block verifies as final"
-    );
-}
-
-/// suspected-4: an epoch start has only samples of the kept branch, which a fork that ran at the same time can fit between.
-#[test]
-#[should_panic(expected = "an abandoned block verifies as final")]
-fn concurrent_fork_between_the_listed_times_fails_verification() {
-    let ([abandoned, kept], verifier) = (create_fork(3_000), create_verifier());
-    recover_with_times(&verifier, &kept[99..]);
-    let [kept_result, abandoned_result] = [&kept[30], &abandoned[30]]
-        .map(|block| verifier.verify_proof(&block.summary, &block.finality));
-    assert_eq!(kept_result, Ok(()));
-    assert!(
-        abandoned_result.is_err(),
         "an abandoned block verifies as final"
     );
 }

@@ -9,14 +9,14 @@ use crate::{
     chain::{Chain, wait_until},
     common::parse_json,
     find_source,
-    known_issues::start_chain,
+    known_issues::{is_successful, start_chain},
     list_dropped_amounts,
     loss::archive_payment,
 };
 
 /// Runs `commands_before_backup`, and then `recovery_command` twice from one backup. `receipt.json` is
 /// that of a payment between the two, and `second.json` is the checkpoint after them.
-pub fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Chain {
+fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Chain {
     let (chain, payer, payee) = start_chain(22);
     chain.supervisor().stop_all().unwrap();
     for command in commands_before_backup {
@@ -55,6 +55,23 @@ fn second_recovery_from_one_backup_invalidates_dropped_receipts() {
     recover_twice(&[], "recover resume").assert_refusal(
         "verify receipt.json --genesis genesis.json --checkpoint second.json",
         "epoch 2",
+    );
+}
+
+#[test]
+fn applying_one_plan_twice_invalidates_dropped_receipts() {
+    let chain = recover_twice(
+        &["recover propose --plan plan", "recover approve --plan plan"],
+        "recover apply --plan plan",
+    );
+    let is_accepted = is_successful(
+        &chain,
+        "verify receipt.json --genesis genesis.json --checkpoint second.json",
+    );
+    drop(chain);
+    assert!(
+        !is_accepted,
+        "a dropped payment's receipt verifies after a plan was applied twice"
     );
 }
 

@@ -9,7 +9,6 @@ use rubicon_types::ShardId;
 use crate::{
     chain::{Account, Chain, wait_until},
     common::create_command,
-    epochs::recover_twice,
     replaced_collators::restart_outdated_gateway,
     resends::{drop_current_branch, sign_payment, submit_payment},
     sources::approve_plan_without_history,
@@ -38,25 +37,6 @@ fn gateway_without_an_indexer_finds_replaced_collators() {
     assert!(
         is_ready,
         "a gateway that missed the replacement of every collator is unready after 10 s"
-    );
-}
-
-/// recovery-13: the nonce of an epoch start is drawn when its plan is proposed.
-#[test]
-#[should_panic(expected = "a dropped payment's receipt verifies after a plan was applied twice")]
-fn applying_one_plan_twice_invalidates_dropped_receipts() {
-    let chain = recover_twice(
-        &["recover propose --plan plan", "recover approve --plan plan"],
-        "recover apply --plan plan",
-    );
-    let is_accepted = is_successful(
-        &chain,
-        "verify receipt.json --genesis genesis.json --checkpoint second.json",
-    );
-    drop(chain);
-    assert!(
-        !is_accepted,
-        "a dropped payment's receipt verifies after a plan was applied twice"
     );
 }
 

@@ -139,6 +139,18 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
     );
     write_start(&misdated);
     chain.assert_refusal(approve, "which the kept branch does not show");
+    // The tag of an entry is its byte 15.
+    for (tag, expected) in [
+        (0, "lacks its"),
+        (1, "lacks its"),
+        (2, "lacks its"),
+        (4, "resumptions"),
+    ] {
+        let mut incomplete = start.clone();
+        (incomplete.dropped_blocks).retain(|entry| entry.0[..15] != [0; 15] || entry.0[15] != tag);
+        write_start(&incomplete);
+        chain.assert_refusal(approve, expected);
+    }
     write_start(&start);
 
     let (first_line, other_lines) = list.split_once('\n').unwrap();
