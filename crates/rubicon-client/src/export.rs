@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_api::response_budget::get_current_budget;
-use rubicon_ledger::verify_trace;
+use rubicon_ledger::{UnprovedCredits, VerifiedTrace, verify_trace};
 use rubicon_master::MasterState;
 use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode};
 use tokio::time::{Instant, timeout};
@@ -33,6 +34,17 @@ const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
 /// An older master state does not show where a shard ends.
 const MAX_STATE_AGE: Duration = Duration::from_secs(5);
+/// The source blocks that one export reads at the same time.
+const MAX_CONCURRENT_SOURCES: usize = 4;
+
+/// What an export checks. Each includes those before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verification {
+    ParentHash,
+    Block,
+    /// Before protocol version 3, only their source blocks prove a block's credits.
+    Credits,
+}
 
 impl Client {
     /// Streams a shard's final blocks in height order, from a standby where possible. Each header
@@ -51,7 +63,12 @@ impl Client {
         request: ExportBlocksRequest,
         window_bytes: u32,
     ) -> Subscription<ExportedBlock> {
-        self.start_export(request, window_bytes, true)
+        // A gateway has compared the credits, and would do so again for each source block.
+        let verification = match self.is_direct() {
+            true => Verification::Credits,
+            false => Verification::Block,
+        };
+        self.start_export(request, window_bytes, verification)
     }
 
     /// Like [`export_blocks`](Self::export_blocks), but checks only that each header names the
@@ -60,7 +77,7 @@ impl Client {
         &self,
         request: ExportBlocksRequest,
     ) -> Subscription<ExportedBlock> {
-        self.start_export(request, STREAM_WINDOW_BYTES, false)
+        self.start_export(request, STREAM_WINDOW_BYTES, Verification::ParentHash)
     }
 
     /// The last height of an export without `follow`: `to_height`, or the shard's newest if that is lower.
@@ -106,7 +123,7 @@ impl Client {
         &self,
         request: ExportBlocksRequest,
         window_bytes: u32,
-        is_verifying: bool,
+        verification: Verification,
     ) -> Subscription<ExportedBlock> {
         let client = self.clone();
         Subscription::start(|output| async move {
@@ -114,7 +131,7 @@ impl Client {
                 shard: client.parse_shard(request.shard)?,
                 client,
                 request,
-                is_verifying,
+                verification,
                 output,
                 window_bytes,
                 previous_hash: None,
@@ -131,7 +148,7 @@ struct BlockFollower {
     shard: ShardId,
     /// `from_height` is the next block to deliver.
     request: ExportBlocksRequest,
-    is_verifying: bool,
+    verification: Verification,
     output: Output<ExportedBlock>,
     window_bytes: u32,
     /// The hash of the last delivered header.
@@ -233,14 +250,14 @@ impl BlockFollower {
     ) -> Result<(), ClientError> {
         let mut stub = server.open_stub_with_window(self.window_bytes);
         let request = ExportBlocksRequest {
-            include_proof: self.request.include_proof || self.is_verifying,
+            include_proof: self.request.include_proof || self.verification >= Verification::Block,
             ..self.request
         };
         let call = async {
             let response = stub.export_blocks(request).await;
             response.map(tonic::Response::into_inner)
         };
-        let mut blocks = std::pin::pin!(futures::stream::once(call).try_flatten());
+        let mut blocks = std::pin::pin!(stream::once(call).try_flatten());
         let describe = |problem: &str| ClientError::new(Code::Unavailable, problem);
         let mut accumulated_delay = Duration::ZERO;
         for _ in 0..max_block_count {
@@ -284,7 +301,7 @@ impl BlockFollower {
             )));
         }
         block.shard = self.request.shard;
-        if self.is_verifying {
+        if self.verification >= Verification::Block {
             block.master_height = self.verify_block(&block, header.clone()).await?;
         }
         let previous_hash = self.previous_hash.replace(header.hash());
@@ -321,18 +338,62 @@ impl BlockFollower {
         let client = &self.client;
         let proved = (client.verify_with(|verifier| verifier.verify_header(&evidence))).await?;
         if !(self.request.headers_only && block.trace.is_empty()) {
-            let (trace, chain_id, shard_count) = (
-                block.trace.clone(),
-                *client.chain_id(),
-                client.shard_count(),
-            );
-            let verify =
-                move || verify_trace(trace, &evidence.header, &chain_id, shard_count).map(drop);
-            (tokio::task::spawn_blocking(verify).await)
-                .map_err(ClientError::from_response)?
-                .map_err(ClientError::from_response)?;
+            let verified = self
+                .verify_trace(block.trace.clone(), evidence.header)
+                .await?;
+            if self.verification == Verification::Credits {
+                stream::iter(verified.unproved_credits)
+                    .map(Ok)
+                    .try_for_each_concurrent(MAX_CONCURRENT_SOURCES, |(source, credits)| {
+                        self.verify_credits(source, credits)
+                    })
+                    .await?;
+            }
         }
         Ok(proved.master_height)
+    }
+
+    async fn verify_trace(
+        &self,
+        trace: Bytes,
+        header: Header,
+    ) -> Result<VerifiedTrace, ClientError> {
+        let (chain_id, shard_count) = (*self.client.chain_id(), self.client.shard_count());
+        let verify = move || verify_trace(trace, &header, &chain_id, shard_count);
+        (tokio::task::spawn_blocking(verify).await)
+            .map_err(ClientError::from_response)?
+            .map_err(ClientError::from_response)
+    }
+
+    /// Fails unless the block at `height` of `shard` emitted `credits`.
+    async fn verify_credits(
+        &self,
+        (shard, height): (ShardId, u64),
+        credits: UnprovedCredits,
+    ) -> Result<(), ClientError> {
+        let request = ExportBlocksRequest {
+            shard: shard.0.into(),
+            from_height: height,
+            to_height: Some(height),
+            ..ExportBlocksRequest::default()
+        };
+        let mut blocks =
+            (self.client).start_export(request, self.window_bytes, Verification::Block);
+        let source = blocks.recv().await.map_err(|error| {
+            ClientError::new(
+                error.code,
+                format!("its credits need their source block: {}", error.message),
+            )
+        })?;
+        if let Some(source) = source {
+            let header = decode(&source.header).map_err(ClientError::from_response)?;
+            if credits.match_diff(&self.verify_trace(source.trace, header).await?.diff) {
+                return Ok(());
+            }
+        }
+        Err(ClientError::from_response(format!(
+            "a credit differs from what block {height} of shard {shard} emitted"
+        )))
     }
 
     /// Always false behind a gateway, which fails over by itself.

@@ -4,7 +4,7 @@
 //! times and internal outcomes follow from those. Before protocol version 3 it does not commit to the
 //! content of inbound messages, so a reader compares each with the block that emitted it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
@@ -13,7 +13,10 @@ use rubicon_types::{
     TracedMessage, TracedSource, build_outcome_tree, v1,
 };
 
-use crate::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf, list_bounces};
+use crate::{
+    Outcome, SignedPayment, Transfer, TransferKind, UnprovedCredits, create_outcome_leaf,
+    list_bounces, unproved_credits::collect_credits,
+};
 
 /// The size of a trace's shortest message event, without its payment.
 const MIN_MESSAGE_BYTES: usize = 20;
@@ -28,6 +31,9 @@ pub struct VerifiedTrace {
     pub diff: QueueDiff,
     /// The master heights of the segments from which it executed messages.
     pub source_master_heights: BTreeSet<u64>,
+    /// The inbound messages whose content the header does not commit to, by source shard and height.
+    /// It is empty from protocol version 3 on.
+    pub unproved_credits: BTreeMap<(ShardId, u64), UnprovedCredits>,
 }
 
 fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
@@ -37,7 +43,7 @@ fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
 }
 
 /// Checks the encoded trace `bytes` against the final `header`. After epoch 0 it cannot check how
-/// externals are divided into groups, nor, before protocol version 3, the content of inbound messages.
+/// externals are divided into groups, nor the [`VerifiedTrace::unproved_credits`].
 pub fn verify_trace(
     bytes: Bytes,
     header: &Header,
@@ -51,7 +57,10 @@ pub fn verify_trace(
         "position_hash",
     )?;
     // The two encodings have different tags, so only that of the block's version can match.
-    let messages = list_messages(&trace, true).or_else(|_| list_messages(&trace, false))?;
+    let (messages, unproved_credits) = match list_messages(&trace, true) {
+        Ok(messages) => (messages, BTreeMap::new()),
+        Err(_) => (list_messages(&trace, false)?, collect_credits(&trace)?),
+    };
     check(
         list_bounces(&trace)?.root() == header.bounces_root,
         "bounces_root",
@@ -65,6 +74,7 @@ pub fn verify_trace(
     Ok(VerifiedTrace {
         diff: check_diff(header, &messages, shard_count)?,
         source_master_heights: source_master_heights.collect(),
+        unproved_credits,
         payments,
         trace,
     })

@@ -1,6 +1,8 @@
 //! Migrates killed chains of 0.3.0 and 0.4.0 with real processes.
 //! `scripts/create_chain_fixture.py` describes them.
 
+#[path = "migration/altered_credits.rs"]
+mod altered_credits;
 mod common;
 #[path = "migration/upgrade_plans.rs"]
 mod upgrade_plans;

@@ -1,48 +1,9 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment, verify_trace};
+use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment};
 use rubicon_types::{Hash, Limits, v1};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, seal};
-
-/// Whether the trace of a block in `epoch` verifies after the amount of its credit is altered.
-fn accepts_altered_credit(epoch: u32) -> bool {
-    const AMOUNT: u64 = 987_653;
-    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(epoch);
-    chain.submit(0, create_transfers([(1, AMOUNT)]));
-    chain.run_tick();
-    let inputs = chain.take_inputs(0);
-    let shard = &mut chain.shards[0];
-    let block = shard
-        .engine
-        .build_block(&mut shard.state, &inputs, &shard.queue, None)
-        .unwrap();
-    let (parent, position) = (shard.state.final_header(), shard.state.final_position());
-    let mut trace = shard
-        .engine
-        .trace_block(parent, position, &block, &shard.queue)
-        .unwrap()
-        .to_vec();
-    verify_trace(trace.clone().into(), &block.header, &Hash::ZERO, 1).unwrap();
-    let offset = trace
-        .windows(8)
-        .position(|bytes| bytes == AMOUNT.to_le_bytes())
-        .unwrap();
-    trace[offset] ^= 1;
-    verify_trace(trace.into(), &block.header, &Hash::ZERO, 1).is_ok()
-}
-
-/// known-11: before protocol version 3, a header does not commit to the content of its credits.
-#[test]
-#[should_panic(expected = "a version 2 trace with an altered credit verifies")]
-fn altered_credit_in_a_version_2_export_is_refused() {
-    assert!(!accepts_altered_credit(2));
-    assert!(
-        !accepts_altered_credit(1),
-        "a version 2 trace with an altered credit verifies"
-    );
-}
 
 /// known-13: a version 1 leaf does not list the sequence numbers that its payment skipped.
 #[test]

@@ -1,0 +1,136 @@
+//! Exports of protocol versions 1 and 2 through servers that alter every received credit.
+
+use futures::{StreamExt, TryStreamExt};
+use rubicon_client::{
+    Client, ClientError,
+    proto::{
+        ExportBlocksRequest, ExportedBlock, GetEpochStartsRequest, GetEpochStartsResponse,
+        MasterSummary, WatchRoutingRequest,
+        rubicon_client::RubiconClient,
+        rubicon_server::{Rubicon, RubiconServer},
+    },
+};
+use rubicon_ledger::Transfer;
+use rubicon_types::{BlockTrace, TraceEvent, TracedSource};
+use tonic::{
+    Request, Response, Status,
+    codegen::BoxStream,
+    transport::{Channel, Endpoint, Server, server::TcpIncoming},
+};
+
+use crate::{Fixture, common::Devnet};
+
+type Reply<T> = Result<Response<T>, Status>;
+
+struct Proxy(RubiconClient<Channel>);
+
+#[tonic::async_trait]
+impl Rubicon for Proxy {
+    async fn get_epoch_starts(
+        &self,
+        request: Request<GetEpochStartsRequest>,
+    ) -> Reply<GetEpochStartsResponse> {
+        self.0.clone().get_epoch_starts(request.into_inner()).await
+    }
+
+    async fn watch_routing(
+        &self,
+        request: Request<WatchRoutingRequest>,
+    ) -> Reply<BoxStream<MasterSummary>> {
+        let summaries = self.0.clone().watch_routing(request.into_inner()).await?;
+        Ok(Response::new(summaries.into_inner().boxed()))
+    }
+
+    async fn export_blocks(
+        &self,
+        request: Request<ExportBlocksRequest>,
+    ) -> Reply<BoxStream<ExportedBlock>> {
+        let blocks = self.0.clone().export_blocks(request.into_inner()).await?;
+        Ok(Response::new(
+            blocks.into_inner().map_ok(alter_first_credit).boxed(),
+        ))
+    }
+}
+
+fn alter_first_credit(block: ExportedBlock) -> ExportedBlock {
+    let trace = BlockTrace::decode(block.trace.clone()).unwrap();
+    let payload = trace.events().find_map(|event| match event.unwrap() {
+        TraceEvent::Message(traced) => match traced.source {
+            TracedSource::Internal { payload, .. } => Some(payload),
+            TracedSource::External { .. } => None,
+        },
+        _ => None,
+    });
+    let mut bytes = trace.bytes.to_vec();
+    if let Some(payload) = payload {
+        let amount = Transfer::decode(payload).unwrap().amount.to_le_bytes();
+        let offset = payload
+            .windows(8)
+            .rposition(|window| window == amount)
+            .unwrap();
+        bytes[payload.as_ptr().addr() - trace.bytes.as_ptr().addr() + offset + 1] ^= 1;
+    }
+    ExportedBlock {
+        trace: bytes.into(),
+        ..block
+    }
+}
+
+fn start_proxy(url: &str) -> String {
+    let channel = Endpoint::from_shared(url.to_owned())
+        .unwrap()
+        .connect_lazy();
+    let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let proxy_url = format!("http://{}", incoming.local_addr().unwrap());
+    let service = RubiconServer::new(Proxy(RubiconClient::new(channel)));
+    tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+    proxy_url
+}
+
+async fn export_shard(client: &Client, to_height: u64) -> Result<Vec<ExportedBlock>, ClientError> {
+    let request = ExportBlocksRequest {
+        to_height: Some(to_height),
+        ..ExportBlocksRequest::default()
+    };
+    client
+        .export_blocks(request)
+        .into_stream()
+        .try_collect()
+        .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn altered_credit_in_an_export_of_version_1_or_2_is_refused() {
+    for release in ["0.3.0", "0.4.0"] {
+        let fixture = Fixture::unpack(release);
+        let _devnet = Devnet::start(fixture.directory(), "");
+        fixture.check_accounts();
+        let old_blocks = std::fs::read_to_string(fixture.directory().join("blocks/0.jsonl"));
+        let to_height = old_blocks.unwrap().lines().count() as u64;
+        let honest = Client::connect(&fixture.get_gateway_url()).await.unwrap();
+        let expected = export_shard(&honest, to_height).await.unwrap();
+        assert!(
+            expected
+                .iter()
+                .any(|block| alter_first_credit(block.clone()) != *block)
+        );
+
+        let mut chain_info = honest.chain_info().clone();
+        let honest_indexer_urls = chain_info.indexer_urls.clone();
+        for url in (chain_info.collator_urls.iter_mut()).chain(&mut chain_info.indexer_urls) {
+            *url = start_proxy(url);
+        }
+        let client = Client::from_chain_info(chain_info.clone()).unwrap();
+        let outcome = export_shard(&client, to_height).await.map(drop);
+        let error = outcome.expect_err("an export with an altered credit verifies");
+        assert!(error.message.contains("a credit differs"), "{error}");
+
+        chain_info.indexer_urls = honest_indexer_urls;
+        let client = Client::from_chain_info(chain_info).unwrap();
+        let blocks = export_shard(&client, to_height).await.unwrap();
+        assert!(
+            std::iter::zip(&blocks, &expected)
+                .all(|(block, expected)| block.trace == expected.trace)
+        );
+    }
+}

@@ -1,0 +1,15 @@
+# known-11: a Byzantine collator could alter a credit in an export of protocol version 1 or 2
+
+**Found by** an independent model that read the residual risks.
+
+**How it showed.** A trace with another amount in a received credit verified against its final header.
+
+**Cause.** Those headers commit only to the keys of received messages.
+
+**Fix.** Each key names its source block, whose header commits to what it emitted. A direct client, and so a gateway, exports and verifies those blocks too, and compares. A server whose credit differs is skipped.
+
+**Test.** `altered_credit_in_an_export_of_version_1_or_2_is_refused`, with real processes behind altering proxies. It replaces an expected failure that asked the impossible of one block alone.
+
+**Cost.** An old block's export reads one block per source, so up to 64 times the data in steady traffic, and fails if a source is pruned everywhere. Blocks of version 3 and later cost nothing.
+
+**Limit.** The SDK behind a gateway does not repeat the comparison, because the gateway would then verify the sources of every source. It trusts the gateway for those credits, as it does for statements.
