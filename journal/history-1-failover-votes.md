@@ -10,6 +10,7 @@
 
 **Cost.** A distant owner that fails is replaced up to 500 ms later.
 
-**Open.** A verifier probes only on request, so the first request after its start still gets an early vote. `first_failover_request_waits_for_a_distant_owner` is expected to fail.
+**The first request.** A verifier probed only on request, so the first one still got an early vote. It now also probes on a sealed proposal, unless the term's owner has answered in the last 16 ticks,
+and assumes 500 ms until it has an answer. That assumption alone would have delayed every first failover. The cost is one probe per verifier and shard every 10 s.
 
-**Test.** `verifier_extends_its_timeout_by_a_late_reply_up_to_500_ms`.
+**Tests.** `verifier_extends_its_timeout_by_a_late_reply_up_to_500_ms`, `first_failover_request_waits_for_a_distant_owner` and `verifier_measures_the_round_trip_in_each_term_and_every_16_ticks`.

@@ -10,7 +10,7 @@ use crate::{
     action::Action,
     context::Context,
     event::Probe,
-    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS},
+    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS, probe_owner},
     proposal::Proposal,
 };
 
@@ -20,16 +20,20 @@ const MAX_FRESH_AGE_MS: u64 = STALE_MASTER_REF_MS - TICK_MS;
 const MAX_FRESH_BLOCKS: usize = 2 * MAX_UNFINALIZED_BLOCKS;
 /// The longest supported round trip. It bounds what an owner gains by delaying its replies.
 const MAX_ROUND_TRIP_MS: u64 = 500;
+/// The time between measurements of the round trip to an owner that proposes blocks.
+const MEASUREMENT_INTERVAL_MS: u64 = 16 * TICK_MS;
 
 #[derive(Default)]
 pub(crate) struct FailoverVoter {
     /// The subject of `requesters` and of the prober's silence.
     fault: Option<OwnerFault>,
-    /// The standbys that wait for a vote. The owner is probed only while there are any.
+    /// The standbys that wait for a vote. Silence counts only while there are any.
     requesters: BTreeSet<NodeId>,
     prober: Prober,
     /// The round trip of the last reply if that was too late to prevent a vote, and otherwise 0.
     timeout_extension_ms: u64,
+    /// The ownership term and the arrival time of that reply.
+    last_reply: Option<(u64, MonotonicMs)>,
     /// The (height, `master_ref`) of the last sealed proposals whose `master_ref` was recent on arrival.
     fresh_blocks: VecDeque<(u64, u64)>,
 }
@@ -46,11 +50,19 @@ impl FailoverVoter {
     }
 
     /// The owner has answered a probe.
-    pub fn handle_reply(&mut self, now_ms: MonotonicMs, reply: Probe) {
+    pub fn handle_reply<B>(&mut self, context: &Context<B>, reply: Probe) {
+        let now_ms = context.now.monotonic_ms;
+        self.last_reply = Some((context.get_entry().term, now_ms));
         let round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
         let is_late = round_trip_ms >= SILENCE_TIMEOUT_MS.next_multiple_of(PROBE_RETRY_INTERVAL_MS);
         self.timeout_extension_ms = u64::from(is_late) * round_trip_ms.min(MAX_ROUND_TRIP_MS);
         self.end_silence();
+    }
+
+    /// When the owner of the current term last answered a probe.
+    fn get_reply_time_ms<B>(&self, context: &Context<B>) -> Option<MonotonicMs> {
+        let (term, time_ms) = self.last_reply?;
+        (term == context.get_entry().term).then_some(time_ms)
     }
 
     fn end_silence(&mut self) {
@@ -58,10 +70,15 @@ impl FailoverVoter {
         self.requesters.clear();
     }
 
-    pub fn handle_proposal<B>(&mut self, context: &Context<B>, proposal: &Proposal) {
+    pub fn handle_proposal<B>(&mut self, context: &mut Context<B>, proposal: &Proposal) {
         let Some(queue) = proposal.queue.filter(|_| proposal.is_sealed) else {
             return;
         };
+        if (self.get_reply_time_ms(context))
+            .is_none_or(|time_ms| context.now.monotonic_ms >= time_ms + MEASUREMENT_INTERVAL_MS)
+        {
+            probe_owner(context);
+        }
         let block = (proposal.height, queue.master_ref);
         if !(context.master.clock).is_older_than(queue.master_ref, MAX_FRESH_AGE_MS)
             && !self.fresh_blocks.contains(&block)
@@ -82,7 +99,11 @@ impl FailoverVoter {
         {
             return;
         }
-        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS + self.timeout_extension_ms
+        let extension_ms = match self.get_reply_time_ms(context) {
+            Some(_) => self.timeout_extension_ms,
+            None => MAX_ROUND_TRIP_MS,
+        };
+        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS + extension_ms
             || self.is_owner_stale(context)
         {
             for standby in std::mem::take(&mut self.requesters) {

@@ -282,7 +282,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 standby.handle_reply(self.context.now.monotonic_ms, probe)
             }
             (Role::Verifier(voter), true) if self.context.is_owner(origin) => {
-                voter.handle_reply(self.context.now.monotonic_ms, probe)
+                voter.handle_reply(&self.context, probe)
             }
             _ => {}
         }

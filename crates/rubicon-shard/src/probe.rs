@@ -20,19 +20,22 @@ pub(crate) struct Prober {
 impl Prober {
     /// Probes the owner, and plans the next probe after `interval_ms`.
     pub fn send_probe<B>(&mut self, context: &mut Context<B>, interval_ms: u64) {
-        let (shard, sent_at_ms) = (context.config.shard, context.now.monotonic_ms);
-        (self.probe_at_ms, self.silence_ms) =
-            (sent_at_ms + interval_ms, self.silence_ms + interval_ms);
+        self.probe_at_ms = context.now.monotonic_ms + interval_ms;
+        self.silence_ms += interval_ms;
         context.poll_deadline(self.probe_at_ms);
-        if let Some(&(owner, _)) =
-            (context.config.collators.iter()).find(|(node, _)| context.is_owner(*node))
-        {
-            let probe = Probe {
-                shard,
-                sent_at_ms,
-                is_reply: false,
-            };
-            context.push_action(Action::SendProbe(owner, probe));
-        }
+        probe_owner(context);
+    }
+}
+
+pub(crate) fn probe_owner<B>(context: &mut Context<B>) {
+    if let Some(&(owner, _)) =
+        (context.config.collators.iter()).find(|(node, _)| context.is_owner(*node))
+    {
+        let probe = Probe {
+            shard: context.config.shard,
+            sent_at_ms: context.now.monotonic_ms,
+            is_reply: false,
+        };
+        context.push_action(Action::SendProbe(owner, probe));
     }
 }

@@ -6,7 +6,7 @@ use rubicon_engine::{InboundSlice, Segment, SliceContent};
 use rubicon_master::{MasterState, derive_validator_keys};
 use rubicon_shard::{
     Action, BatchSummary, BlockSpace, BuildStep, Event, FinalBlockId, FinalTip, Finality,
-    InboundView, Now, Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
+    InboundView, Now, Probe, Proposal, QueueAnnouncement, ShardConfig, ShardMachine,
 };
 use rubicon_types::{
     EpochConfig, Genesis, GenesisShard, Hash, Header, MonotonicMs, NodeId, SecretKey,
@@ -97,6 +97,15 @@ impl Replica {
 
     /// Like [`Self::start`], for a process that starts `elapsed_ms` after [`START_MS`].
     pub fn start_at(local_id: NodeId, elapsed_ms: u64) -> Self {
+        let mut replica = Self::start_without_reply(local_id, elapsed_ms);
+        if local_id == VERIFIER {
+            replica.receive_reply(elapsed_ms);
+        }
+        replica
+    }
+
+    /// Like [`Self::start_at`], but a verifier has not measured its round trip to the owner.
+    pub fn start_without_reply(local_id: NodeId, elapsed_ms: u64) -> Self {
         let key = SecretKey::from_seed(&[1; 32]);
         let assignment = ShardAssignment {
             collators: vec![0, 1],
@@ -185,6 +194,16 @@ impl Replica {
 
     pub fn receive_proposal(&mut self, proposal: Proposal) -> String {
         self.handle_event(Event::ProposalReceived(OWNER, proposal))
+    }
+
+    /// Delivers the owner's reply to a probe that was sent `sent_at_ms` after the start.
+    pub fn receive_reply(&mut self, sent_at_ms: u64) {
+        let reply = Probe {
+            shard: ShardId(0),
+            sent_at_ms: MonotonicMs::from_origin(sent_at_ms),
+            is_reply: true,
+        };
+        self.handle_event(Event::ProbeReceived(OWNER, reply));
     }
 
     pub fn receive_batch(&mut self, name: u8) -> String {

@@ -1,10 +1,10 @@
 //! A standby executes nothing, and asks for the shard only if the verifiers too find the owner silent.
 
 use rubicon_master::{Certificate, OwnerFault, SignerSet};
-use rubicon_shard::{Event, Probe};
-use rubicon_types::{MonotonicMs, ShardId};
+use rubicon_shard::{Event, Proposal};
+use rubicon_types::ShardId;
 
-use crate::fixture::{OWNER, Replica, STANDBY, VERIFIER, create_sealed};
+use crate::fixture::{Replica, STANDBY, VERIFIER, create_sealed};
 
 const FAULT: OwnerFault = OwnerFault {
     shard: ShardId(0),
@@ -31,17 +31,6 @@ fn receive_vote_request(replica: &mut Replica, fault: OwnerFault) -> String {
     replica.handle_event(Event::FailoverVoteRequested(STANDBY, fault))
 }
 
-fn receive_reply(replica: &mut Replica, sent_at_ms: u64) {
-    replica.handle_event(Event::ProbeReceived(
-        OWNER,
-        Probe {
-            shard: ShardId(0),
-            sent_at_ms: MonotonicMs::from_origin(sent_at_ms),
-            is_reply: true,
-        },
-    ));
-}
-
 #[test]
 fn standby_applies_the_record_with_the_streamed_batches() {
     let mut replica = Replica::start(STANDBY);
@@ -64,7 +53,7 @@ fn silence_is_reported_once_after_the_missed_tick() {
 fn silence_timeout_grows_with_the_round_trip() {
     let mut replica = start_certified_standby();
     replica.advance_to(705);
-    receive_reply(&mut replica, 525);
+    replica.receive_reply(525);
     assert!(!replica.advance_to(1_400).contains("SubmitReadiness"));
     assert!(replica.advance_to(1_600).contains("SubmitReadiness"));
 }
@@ -99,7 +88,7 @@ fn verifier_votes_only_after_its_own_probes_go_unanswered() {
     }
     assert_eq!(receive_vote_request(&mut replica, FAULT), "SendProbe");
     assert!(!replica.advance_to(240).contains("SendFailoverVote"));
-    receive_reply(&mut replica, 0);
+    replica.receive_reply(0);
     assert_eq!(replica.advance_to(1_000), "");
 
     receive_vote_request(&mut replica, FAULT);
@@ -114,7 +103,7 @@ fn verifier_extends_its_timeout_by_a_late_reply_up_to_500_ms() {
         let mut replica = Replica::start(VERIFIER);
         receive_vote_request(&mut replica, FAULT);
         replica.advance_to(round_trip_ms);
-        receive_reply(&mut replica, 0);
+        replica.receive_reply(0);
         replica.advance_to(1_000);
         receive_vote_request(&mut replica, FAULT);
         assert!(
@@ -152,19 +141,35 @@ fn verifier_blames_a_stale_master_ref_on_the_owner_only_if_its_proposal_was_stal
     }
 }
 
-/// Expected failures for the README's known issues.
-mod known_issues {
-    use super::*;
+#[test]
+fn first_failover_request_waits_for_a_distant_owner() {
+    let mut replica = Replica::start_without_reply(VERIFIER, 0);
+    receive_vote_request(&mut replica, FAULT);
+    assert!(
+        !replica.advance_to(480).contains("SendFailoverVote"),
+        "a verifier votes before its first probe can be answered"
+    );
+    assert!(replica.advance_to(750).contains("SendFailoverVote"));
+}
 
-    /// history-1: a verifier learns the round trip to the owner only from a standby's first request.
-    #[test]
-    #[should_panic(expected = "a verifier votes before its first probe can be answered")]
-    fn first_failover_request_waits_for_a_distant_owner() {
-        let mut replica = Replica::start(VERIFIER);
-        receive_vote_request(&mut replica, FAULT);
-        assert!(
-            !replica.advance_to(480).contains("SendFailoverVote"),
-            "a verifier votes before its first probe can be answered"
-        );
-    }
+#[test]
+fn verifier_measures_the_round_trip_in_each_term_and_every_16_ticks() {
+    let mut replica = Replica::start_without_reply(VERIFIER, 0);
+    let is_probed = |replica: &mut Replica| {
+        let proposal = Proposal {
+            term: replica.master.shards[0].term,
+            ..create_sealed(&[], 0)
+        };
+        replica.receive_proposal(proposal).contains("SendProbe")
+    };
+    assert!(is_probed(&mut replica));
+    replica.receive_reply(0);
+    replica.advance_to(9_599);
+    assert!(!is_probed(&mut replica));
+    replica.advance_to(9_600);
+    assert!(is_probed(&mut replica));
+    replica.receive_reply(9_600);
+    replica.master.shards[0].term += 1;
+    replica.finalize_in_master(&[], 0);
+    assert!(is_probed(&mut replica));
 }

@@ -81,6 +81,6 @@ fn collator_is_obeyed_only_once_its_term_has_started() {
     ) = (1, 1);
     assert_eq!(
         replica.finalize_in_master(&[], 1),
-        "Build(start@0 queue finish), CheckSignatures"
+        "SendProbe, Build(start@0 queue finish), CheckSignatures"
     );
 }
