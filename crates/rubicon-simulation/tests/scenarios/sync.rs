@@ -80,7 +80,10 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
                 );
             }
         };
-        for _ in 0..20 {
+        // Each pruning starts at a random log size, so the second ones can take a few rounds longer.
+        let has_pruned_twice =
+            || cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64;
+        for _ in (0..25).take_while(|&round| round < 20 || !has_pruned_twice()) {
             let blocks = cluster.wait_for_blocks(10, 6_600);
             let sample_disks = async {
                 loop {
@@ -94,7 +97,7 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
                 _ = sample_disks => {}
             }
         }
-        assert!(cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64);
+        assert!(has_pruned_twice());
     });
 }
 
