@@ -5,7 +5,6 @@ mod early_proposals;
 mod epoch_changes;
 mod fixture;
 mod followers;
-mod known_issues;
 mod late_blocks;
 mod leader_changes;
 mod one_block;

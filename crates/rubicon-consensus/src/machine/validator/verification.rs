@@ -177,7 +177,7 @@ impl Transition {
         })
     }
 
-    /// Refuses a block that times out an owner whose next block is certified. The leader chooses
+    /// Refuses a block that times out an owner whose next block has been forwarded. The leader chooses
     /// `time_ms`, so each timeout is first awaited on the local clock. Returns whether all have passed.
     fn check_failovers(
         &mut self,
@@ -191,6 +191,7 @@ impl Transition {
         {
             if (intake.list_omitted_shards(context, view, &self.parent, &self.block, timeout_ms))
                 .contains(shard)
+                && intake.forwarder.has_forwarded(context, shard, timeout_ms)
             {
                 return Err(format!(
                     "it replaces the owner of shard {shard}, whose next block is certified"
