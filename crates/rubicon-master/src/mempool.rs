@@ -9,8 +9,10 @@ use rubicon_types::{
 
 use crate::{
     BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
-    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TickVote,
-    state::check_extension, statement_pool::StatementPool, tick_vote_pool::TickVotePool,
+    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TickVote, TickVoteBundle,
+    state::check_extension,
+    statement_pool::StatementPool,
+    tick_vote_pool::{MAX_RECENT_BLOCKS, TickVotePool},
 };
 
 /// How long after a tick the leader proposes if it has too few shards to tell who is late.
@@ -56,10 +58,10 @@ struct PendingShard {
     final_hash: Hash,
     /// Keyed by (height, header hash).
     certificates: BTreeMap<(u64, Hash), PendingCertificate>,
-    /// Each collator's latest header, with its hash.
-    headers: BTreeMap<u16, (Hash, Header)>,
-    /// The one of `headers` that the tick votes of a quorum list. Its signers are not filled in.
-    supported: Option<(Hash, PendingCertificate)>,
+    /// Each collator's [`MAX_RECENT_BLOCKS`] latest headers with their hashes, newest first.
+    headers: BTreeMap<u16, Vec<(Hash, Header)>>,
+    /// Those of `headers` that the tick votes of a quorum list. Their signers are not filled in.
+    supported: BTreeMap<Hash, PendingCertificate>,
     /// Each collator's latest statement. An obsolete one stays, so that its replay is not verified.
     readiness: BTreeMap<u16, Readiness>,
 }
@@ -78,7 +80,7 @@ impl Mempool {
             final_hash: genesis.get_header(shard).hash(),
             certificates: BTreeMap::new(),
             headers: BTreeMap::new(),
-            supported: None,
+            supported: BTreeMap::new(),
             readiness: BTreeMap::new(),
         };
         let shards = ShardSet::all(genesis.shard_count());
@@ -132,8 +134,7 @@ impl Mempool {
         true
     }
 
-    /// Adds a verified tick vote that was signed at `voted_at_ms`. It replaces its validator's votes
-    /// that list any of its shards.
+    /// Adds a verified tick vote that was signed at `voted_at_ms`.
     pub fn insert_tick_vote(
         &mut self,
         config: &BaseConfig,
@@ -149,7 +150,7 @@ impl Mempool {
         }
     }
 
-    /// Replaces the header from collator index `collator`, if it serves the header's shard.
+    /// Adds a header from collator index `collator`, if it serves the header's shard.
     pub fn insert_header(
         &mut self,
         config: &BaseConfig,
@@ -162,7 +163,10 @@ impl Mempool {
             && assignment.is_some_and(|assignment| assignment.collators.contains(&collator))
         {
             let shard = &mut self.shards[header.shard.index()];
-            shard.headers.insert(collator, (header.hash(), header));
+            let (headers, hash) = (shard.headers.entry(collator).or_default(), header.hash());
+            headers.retain(|(held_hash, _)| *held_hash != hash);
+            headers.insert(0, (hash, header));
+            headers.truncate(MAX_RECENT_BLOCKS);
             shard.update_support(config, &self.tick_votes, now_ms);
         }
     }
@@ -220,13 +224,13 @@ impl Mempool {
             .take_if(|signed| signed.change.revision <= final_state.revisions.count());
         for (shard, entry) in self.shards.iter_mut().zip(&final_state.shards) {
             (shard.final_height, shard.final_hash) = (entry.header.height, entry.header_hash);
-            shard.certificates.retain(|_, pending| {
-                can_become_final(
-                    &pending.certified.header,
-                    entry.header.height,
-                    entry.header_hash,
-                )
-            });
+            let is_live =
+                |header: &Header| can_become_final(header, entry.header.height, entry.header_hash);
+            (shard.certificates).retain(|_, pending| is_live(&pending.certified.header));
+            (shard.supported).retain(|_, pending| is_live(&pending.certified.header));
+            for headers in shard.headers.values_mut() {
+                headers.retain(|(_, header)| is_live(header));
+            }
         }
     }
 
@@ -238,7 +242,7 @@ impl Mempool {
         let (mut has_headers, mut arrivals_ms) = (false, Vec::new());
         let (mut awaited_count, mut backlogged_count, mut overdue_count) = (0, 0, 0);
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
-            let pending_tip = shard.select_chain(entry, parent.height).pop();
+            let pending_tip = shard.select_chain(entry, parent.height, true).pop();
             has_headers |= pending_tip.is_some();
             let tip = pending_tip.map_or(&entry.header, |pending| &pending.certified.header);
             overdue_count += usize::from(pending_tip.is_some() && tip.chain_time_ms < tick_ms);
@@ -282,8 +286,8 @@ impl Mempool {
         now_ms: u64,
     ) -> (MasterBlock, MasterState) {
         let (mut headers, mut readiness) = (Vec::new(), Vec::new());
-        for (shard, entry) in self.shards.iter().zip(&parent.shards) {
-            let chain = shard.select_chain(entry, parent.height);
+        let (chains, bundle) = self.select_chains(config, parent);
+        for (shard, chain) in self.shards.iter().zip(chains) {
             // The block size guard allows this many certificates per shard, a statement's included.
             if chain.len() < MAX_UNFINALIZED_BLOCKS {
                 let selection = shard.select_readiness(parent);
@@ -291,12 +295,6 @@ impl Mempool {
             }
             headers.extend(chain.into_iter().map(|pending| pending.certified.clone()));
         }
-        let supported_blocks = (headers.iter())
-            .filter(|certified| !certified.certificate.is_standalone())
-            .map(|certified| (certified.header.shard, certified.header.hash()));
-        let bundle = self
-            .tick_votes
-            .create_bundle(config, &supported_blocks.collect());
         for certified in &mut headers {
             if let Certificate::TickVotes { signers } = &mut certified.certificate {
                 let shard = certified.header.shard;
@@ -317,6 +315,37 @@ impl Mempool {
         };
         (parent.complete_block(config, now_ms, content))
             .expect("select_chain applies the transition's checks")
+    }
+
+    /// Each shard's chain for the child of `parent`, and the tick votes that those need. A block whose
+    /// votes do not fit into that bundle is left for the next master block.
+    fn select_chains(
+        &self,
+        config: &BaseConfig,
+        parent: &MasterState,
+    ) -> (Vec<Vec<&PendingCertificate>>, TickVoteBundle) {
+        let mut excluded_shards = ShardSet::default();
+        loop {
+            let select_chain = |(shard, entry): (_, &ShardEntry)| {
+                let allows_tick_votes = !excluded_shards.contains(entry.header.shard);
+                PendingShard::select_chain(shard, entry, parent.height, allows_tick_votes)
+            };
+            let chains = Vec::from_iter(self.shards.iter().zip(&parent.shards).map(select_chain));
+            let blocks: BlockHashes = (chains.iter().flatten())
+                .map(|pending| &pending.certified)
+                .filter(|certified| !certified.certificate.is_standalone())
+                .map(|certified| (certified.header.shard, certified.header.hash()))
+                .collect();
+            match self.tick_votes.create_bundle(config, &blocks) {
+                Ok(bundle) => return (chains, bundle),
+                Err(shards) => {
+                    // If several blocks have all failed, the first is tried alone.
+                    let kept_count = usize::from(shards.len() == blocks.len() && blocks.len() > 1);
+                    (shards.iter().skip(kept_count))
+                        .for_each(|shard| excluded_shards.insert(shard));
+                }
+            }
+        }
     }
 
     /// Shard blocks that are not final when their epoch ends must be built again. So the end waits for
@@ -449,58 +478,72 @@ impl PendingShard {
     }
 
     fn update_support(&mut self, config: &BaseConfig, votes: &TickVotePool, now_ms: u64) {
-        let mut previous = self.supported.take();
-        self.supported = self.headers.values().find_map(|&(hash, ref header)| {
+        let mut previous = std::mem::take(&mut self.supported);
+        for &(hash, ref header) in self.headers.values().flatten() {
             let quorum = compute_quorum(config.shards[header.shard.index()].committee.len());
-            if votes.count_supporters(header.shard, hash) < quorum {
-                return None;
+            if votes.count_supporters(header.shard, hash) < quorum
+                || self.supported.contains_key(&hash)
+            {
+                continue;
             }
-            previous
-                .take_if(|(previous_hash, _)| *previous_hash == hash)
-                .or_else(|| {
-                    let certified = CertifiedHeader {
-                        header: header.clone(),
-                        certificate: Certificate::TickVotes {
-                            signers: SignerSet::default(),
-                        },
-                        certified_at_ms: votes.find_quorum_time_ms(header.shard, hash, quorum)?,
-                    };
-                    let received_at_ms = now_ms;
-                    Some((
-                        hash,
-                        PendingCertificate {
-                            certified,
-                            received_at_ms,
-                        },
-                    ))
+            let create_certificate = || {
+                let certified = CertifiedHeader {
+                    header: header.clone(),
+                    certificate: Certificate::TickVotes {
+                        signers: SignerSet::default(),
+                    },
+                    certified_at_ms: votes.find_quorum_time_ms(header.shard, hash, quorum)?,
+                };
+                Some(PendingCertificate {
+                    certified,
+                    received_at_ms: now_ms,
                 })
-        });
+            };
+            let pending = previous.remove(&hash).or_else(create_certificate);
+            self.supported
+                .extend(pending.map(|pending| (hash, pending)));
+        }
     }
 
-    /// The longest chain of certificates that extends `entry`.
-    fn select_chain(&self, entry: &ShardEntry, master_height: u64) -> Vec<&PendingCertificate> {
-        let mut chain =
-            self.find_longest_reversed_chain(&entry.header, entry.header_hash, master_height);
+    /// The longest chain of certificates that extends `entry`. If `allows_tick_votes`, one of them may
+    /// consist of tick votes.
+    fn select_chain(
+        &self,
+        entry: &ShardEntry,
+        master_height: u64,
+        allows_tick_votes: bool,
+    ) -> Vec<&PendingCertificate> {
+        let tip = (&entry.header, entry.header_hash);
+        let mut chain = self.find_longest_reversed_chain(tip, master_height, allows_tick_votes);
         chain.reverse();
         chain.truncate(MAX_HEADERS_PER_SHARD);
         chain
     }
 
-    /// The certificates form a tree, so this visits each at most once.
+    /// The certificates form a tree, so this visits each at most once more per supported block.
     fn find_longest_reversed_chain(
         &self,
-        tip: &Header,
-        tip_hash: Hash,
+        (tip, tip_hash): (&Header, Hash),
         master_height: u64,
+        allows_tick_votes: bool,
     ) -> Vec<&PendingCertificate> {
+        let is_standalone =
+            |child: &PendingCertificate| child.certified.certificate.is_standalone();
         self.list_children(tip, tip_hash, master_height)
+            .filter(|(_, child)| allows_tick_votes || is_standalone(child))
             .map(|(hash, child)| {
+                let tip = (&child.certified.header, hash);
+                let allows_tick_votes = allows_tick_votes && is_standalone(child);
                 let mut chain =
-                    self.find_longest_reversed_chain(&child.certified.header, hash, master_height);
+                    self.find_longest_reversed_chain(tip, master_height, allows_tick_votes);
                 chain.push(child);
                 chain
             })
-            .max_by_key(|chain| (chain.len(), chain[0].certified.header.chain_time_ms))
+            // Tick votes are the cheaper to verify, and the newest of them fit into one bundle.
+            .max_by_key(|chain| {
+                let time_ms = chain[0].certified.header.chain_time_ms;
+                (chain.len(), time_ms, !is_standalone(chain[0]))
+            })
             .unwrap_or_default()
     }
 
@@ -511,7 +554,6 @@ impl PendingShard {
         master_height: u64,
     ) -> impl Iterator<Item = (Hash, &'a PendingCertificate)> {
         let height = tip.height + 1;
-        // The last of equal chains is selected, and tick votes are the cheaper to verify.
         self.certificates
             .range((height, Hash::ZERO)..=(height, Hash([u8::MAX; 32])))
             .map(|(&(_, hash), child)| (hash, child))

@@ -91,13 +91,65 @@ fn owners_that_serve_half_or_equivocate_lose_only_their_own_blocks() {
 }
 
 #[test]
-fn later_vote_replaces_only_the_votes_that_share_a_shard() {
+fn vote_is_dropped_after_four_later_blocks_of_each_of_its_shards() {
     let mut leader = Leader::new(2, 1);
     leader.add_vote(0, |blocks| blocks.retain(|shard, _| shard.0 == 0));
     leader.add_vote(0, |blocks| blocks.retain(|shard, _| shard.0 == 1));
     assert_eq!(leader.list_certified_shards(), [0, 1]);
-    leader.add_vote(0, |blocks| *blocks = [(ShardId(1), Hash::ZERO)].into());
+    for byte in 0..4 {
+        assert_eq!(leader.list_certified_shards(), [0, 1]);
+        leader.add_vote(0, |blocks| {
+            *blocks = [(ShardId(1), Hash([byte; 32]))].into()
+        });
+    }
     assert_eq!(leader.list_certified_shards(), [0]);
+}
+
+#[test]
+fn blocks_whose_votes_exclude_each_other_take_consecutive_master_blocks() {
+    let mut leader = Leader::new(2, 4);
+    for validator in 0..4 {
+        // The newest votes are split evenly, so they give neither block a quorum.
+        for shard in [validator % 2, 1 - validator % 2] {
+            leader.add_vote(validator, |blocks| {
+                blocks.insert(ShardId(shard as u8), Hash::ZERO);
+            });
+        }
+    }
+    for shard in 0..2 {
+        assert_eq!(leader.list_certified_shards(), [shard]);
+        let Chain { mempool, state, .. } = &mut leader.chain;
+        (_, *state) = mempool.build_block(&state.config, state, START_MS + 100);
+    }
+}
+
+#[test]
+fn late_leader_finalizes_three_ticks_without_a_standalone_certificate() {
+    let mut leader = Leader::new(2, 4);
+    let mut headers = Vec::from_iter(
+        leader
+            .chain
+            .state
+            .shards
+            .iter()
+            .map(|entry| entry.header.clone()),
+    );
+    for tick in 0..3 {
+        for (owner, header) in (0..).zip(&mut headers) {
+            *header = create_child(header, START_MS + tick * TICK_MS, 0);
+            leader.hashes.insert(header.shard, header.hash());
+            let Chain { mempool, state, .. } = &mut leader.chain;
+            mempool.insert_header(&state.config, owner, header.clone(), START_MS);
+        }
+        (0..3).for_each(|validator| leader.add_vote(validator, |_| {}));
+    }
+    for _ in 0..3 {
+        assert_eq!(leader.list_certified_shards(), [0, 1]);
+        let Chain { mempool, state, .. } = &mut leader.chain;
+        (_, *state) = mempool.build_block(&state.config, state, START_MS + 100);
+        mempool.prune(state);
+    }
+    assert_eq!(leader.chain.state.shards[1].header, headers[1]);
 }
 
 #[test]
@@ -211,4 +263,39 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
     assert_eq!(format!("{digests:?}"), "[6f49cf3349e7, 72e217feaee9]");
+}
+
+#[test]
+fn tick_vote_counts_after_the_same_validator_votes_for_the_child() {
+    let count_headers = |has_child_vote: bool| {
+        let Chain {
+            genesis,
+            state,
+            mut mempool,
+            ..
+        } = Chain::from_genesis(create_genesis(1, 4, VoteScheme::Ed25519));
+        let header = create_child(&state.shards[0].header, START_MS, 0);
+        let child = create_child(&header, START_MS + TICK_MS, 0);
+        let now_ms = START_MS + TICK_MS + 100;
+        mempool.insert_header(&state.config, 0, header.clone(), START_MS);
+        let mut votes = vec![(0, &header), (1, &header), (2, &header)];
+        if has_child_vote {
+            votes.insert(2, (0, &child));
+        }
+        for (validator, block) in votes {
+            let signer = VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator));
+            let vote = signer.sign_tick_vote(validator, [(ShardId(0), block.hash())].into());
+            mempool.insert_tick_vote(&(&genesis.config).into(), vote, block.chain_time_ms, now_ms);
+        }
+        mempool
+            .build_block(&state.config, &state, now_ms)
+            .0
+            .headers
+            .len()
+    };
+    assert_eq!(count_headers(false), 1);
+    assert!(
+        count_headers(true) > 0,
+        "a block with a quorum of tick votes is not certified"
+    );
 }
