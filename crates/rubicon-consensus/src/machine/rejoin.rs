@@ -94,11 +94,13 @@ impl RecoveryQuery {
     }
 
     /// Lets `guard` vote as far as is safe. `status` is the one with which this run began.
+    /// `has_nullified` says whether a peer has sent a nullify vote for a view.
     pub(super) fn update_guard(
         &self,
         guard: &mut VoteGuard,
         status: VotingStatus,
         schedule: &Schedule,
+        has_nullified: impl Fn(u16, u64) -> bool,
     ) -> RecoveryQueryOutcome {
         let validator_count = schedule.validator_count();
         (self.votes.iter()).for_each(|&vote| guard.restore_vote(vote));
@@ -112,10 +114,13 @@ impl RecoveryQuery {
         if let Some(view) = guard.get_abstention_view()
             && self.is_stalled(validator_count)
         {
-            let may_have_finalized =
+            let mut may_have_finalized =
                 !self.is_log_complete && !self.excludes_notarization(view, schedule);
             if may_have_finalized && self.highest_view <= view {
-                return RecoveryQueryOutcome::Blocked;
+                if !self.is_finalize_vote_void(validator_count, |peer| has_nullified(peer, view)) {
+                    return RecoveryQueryOutcome::Blocked;
+                }
+                may_have_finalized = false;
             }
             // A complete log has every finalize vote, unless an undetected restore has made its
             // validator faulty. It may have to nullify an earlier view than `view`, if the only
@@ -154,6 +159,21 @@ impl RecoveryQuery {
             |report: &PeerReport| report.is_log_complete && report.notarized_view < view;
         (self.reports.get(&schedule.get_leader(view))).is_some_and(is_denial)
             || self.count_reports(is_denial) >= (2 * max_fault_count).max(1)
+    }
+
+    /// Whether a lost finalize vote can never count, and the view cannot be left without the validators
+    /// that have incomplete logs, of which this is one. Every quorum includes one of the peers that
+    /// have nullified the view, and their complete logs rule out a finalize vote in it.
+    fn is_finalize_vote_void(
+        &self,
+        validator_count: usize,
+        has_nullified: impl Fn(u16) -> bool,
+    ) -> bool {
+        let max_fault_count = validator_count - compute_quorum(validator_count);
+        let incomplete_count = 1 + self.count_reports(|report| !report.is_log_complete);
+        let nullifiers = (self.reports.iter())
+            .filter(|&(&peer, report)| report.is_log_complete && has_nullified(peer));
+        incomplete_count > max_fault_count && nullifiers.count() > max_fault_count
     }
 
     fn count_reports(&self, is_match: impl Fn(&PeerReport) -> bool) -> usize {

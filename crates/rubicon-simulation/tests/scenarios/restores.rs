@@ -4,7 +4,7 @@ use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario}
 use rubicon_store::confirm_start;
 use rubicon_types::{NodeId, TICK_MS};
 
-use crate::{SOURCE, assert_event, warm_up};
+use crate::{SOURCE, assert_event, known_issues::poll_until, warm_up};
 
 const BACKUP_AGE_MS: u64 = 20 * TICK_MS;
 
@@ -79,4 +79,31 @@ fn half_of_the_validators_rejoin_by_themselves() {
             cluster.wait_for_blocks(3, 15_000).await;
         });
     }
+}
+
+#[test]
+fn two_wiped_validators_rejoin_while_the_others_restart() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let validators = cluster.chain.list_verifiers(SOURCE);
+        let (wiped, others): (Vec<_>, Vec<_>) =
+            (cluster.chain.list_nodes().into_iter()).partition(|id| validators[..2].contains(id));
+        futures::join!(
+            cluster.inject_fault(&wiped, Fault::WipeDisk, 1_000),
+            cluster.inject_fault(&others, Fault::Kill, 1_000)
+        );
+        assert!(
+            resumes_within(cluster, 30_000).await,
+            "no master block in 30 s after two validators were wiped"
+        );
+    });
+}
+
+/// Whether a new master block becomes final within `timeout_ms`.
+async fn resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
+    let start_ms = cluster.runtime.now_ms();
+    poll_until(cluster, timeout_ms, || {
+        cluster.get_master_state().time_ms > start_ms
+    })
+    .await
 }

@@ -3,7 +3,7 @@
 //! *Concrete* validators run [`VoteGuard`], [`VotingStatus`] and [`RecoveryQuery`], in the order in which
 //! the machine calls them, and suffer the faults. The engine may ask them for any vote that the
 //! certificates so far justify. The other validators are *abstract*: they sign whatever completes
-//! a certificate and does not contradict their earlier votes. No peer remembers a lost vote.
+//! a certificate and does not contradict their earlier votes, and may all time out once. No peer remembers a lost vote.
 
 mod process;
 mod tests;
@@ -37,6 +37,7 @@ enum Bug {
     NullifiesNotarizedView,
     /// As in version 0.3.0, an empty log counts as complete.
     TrustsEmptyLog,
+    AssumesNullifyVotes,
     CompletesLogEarly,
     IgnoresEnteredView,
     IgnoresLoggedVotes,
@@ -58,6 +59,8 @@ struct State {
     processes: BTreeMap<u16, Process>,
     /// Each certificate with its abstract signers.
     certificates: BTreeMap<VoteSubject, ValidatorSet>,
+    /// The view in which every abstract validator has voted to nullify, ahead of any certificate.
+    timed_out_view: Option<u64>,
     fault_count: usize,
     has_double_vote: bool,
 }
@@ -68,6 +71,7 @@ enum Action {
     Certify(VoteSubject, ValidatorSet),
     Receive(u16, VoteSubject),
     Fail(u16, Fault),
+    TimeOut(u64),
     RecoveryQuery {
         validator: u16,
         responders: ValidatorSet,
@@ -115,8 +119,12 @@ impl State {
 
     fn list_abstract_votes(&self, validators: ValidatorSet) -> impl Iterator<Item = VoteSubject> {
         let entries = self.certificates.iter();
+        let is_abstract = |index| !self.processes.contains_key(&index);
+        let timeout_vote = (self.timed_out_view.map(Nullify))
+            .filter(|_| list_members(validators).any(is_abstract));
         entries
             .filter_map(move |(subject, signers)| (signers & validators != 0).then_some(*subject))
+            .chain(timeout_vote)
     }
 
     fn has_fork(&self) -> bool {
@@ -126,8 +134,10 @@ impl State {
                     .find(|entry| entry.view == child.parent_view)
             };
             let ancestry: Vec<_> = std::iter::successors(Some(tip), find_parent).collect();
-            (self.list_finalized())
-                .any(|entry| entry.view <= tip.view && !ancestry.contains(&entry))
+            // A nullification lets the next term build on the parent.
+            self.certificates.contains_key(&Nullify(tip.view))
+                || (self.list_finalized())
+                    .any(|entry| entry.view <= tip.view && !ancestry.contains(&entry))
         })
     }
 
@@ -180,6 +190,13 @@ impl State {
             .sum()
     }
 
+    fn has_voted(&self, validator: u16, vote: VoteSubject) -> bool {
+        self.find_concrete_signers(vote) >> validator & 1 == 1
+            || self
+                .list_abstract_votes(1 << validator)
+                .any(|entry| entry == vote)
+    }
+
     /// The lowest view in which `validator` can be.
     fn find_view(&self, validator: u16) -> u64 {
         let votes = self.list_abstract_votes(1 << validator);
@@ -214,6 +231,17 @@ impl ConsensusModel {
                         .any(|vote| state.is_conflict(vote, subject))
             })
             .collect()
+    }
+
+    /// Whether `vote` is a finalize vote that may be contradicted: two validators have had a fault, which
+    /// exceeds the fault model, and two have voted to nullify its view.
+    fn is_void(&self, state: &State, vote: VoteSubject) -> bool {
+        let faults = &self.faults[..state.fault_count];
+        let nullifiers = (0..VALIDATOR_COUNT as u16)
+            .filter(|&index| state.has_voted(index, Nullify(vote.view())));
+        matches!(vote, Finalize(_))
+            && faults.iter().any(|(index, _)| *index != faults[0].0)
+            && nullifiers.count() >= 2
     }
 
     /// Whether `signers` takes the lowest indexes among interchangeable abstract validators.
@@ -278,6 +306,7 @@ impl Model for ConsensusModel {
                 .map(|&(index, _)| (index, Process::new())))
             .collect(),
             certificates: BTreeMap::new(),
+            timed_out_view: None,
             fault_count: 0,
             has_double_vote: false,
         }]
@@ -292,6 +321,19 @@ impl Model for ConsensusModel {
                 let signer_sets = self.list_signer_sets(state, subject).into_iter();
                 actions.extend(signer_sets.map(|signers| Action::Certify(subject, signers)));
             }
+        }
+        // Only a validator that knows of another incomplete log uses single nullify votes.
+        let incomplete = state
+            .processes
+            .values()
+            .filter(|entry| !entry.is_log_complete);
+        if state.timed_out_view.is_none() && incomplete.count() > 1 {
+            let can_nullify = |view: &&u64| {
+                !(state.list_abstract_votes(ValidatorSet::MAX))
+                    .any(|vote| state.is_conflict(vote, Nullify(**view)))
+            };
+            let views = self.views.iter().filter(is_entered).filter(can_nullify);
+            actions.extend(views.map(|&view| Action::TimeOut(view)));
         }
         let fault = self.faults.get(state.fault_count);
         actions.extend(fault.map(|&(index, fault)| Action::Fail(index, fault)));
@@ -331,7 +373,9 @@ impl Model for ConsensusModel {
                     update_process(index, &|process| process.cast_vote(subject, self.bug))?;
                 let votes = &next.processes[&index].signed_votes;
                 next.has_double_vote |= votes.contains(&subject)
-                    && votes.iter().any(|&vote| state.is_conflict(vote, subject));
+                    && (votes.iter()).any(|&vote| {
+                        state.is_conflict(vote, subject) && !self.is_void(state, vote)
+                    });
                 Some(next)
             }
             Action::Certify(subject, signers) => {
@@ -348,6 +392,10 @@ impl Model for ConsensusModel {
             Action::Receive(index, subject) => {
                 update_process(index, &|process| process.handle_certificate(subject))
             }
+            Action::TimeOut(view) => Some(State {
+                timed_out_view: Some(view),
+                ..state.clone()
+            }),
             Action::Fail(index, fault) => Some(State {
                 fault_count: state.fault_count + 1,
                 ..update_process(index, &|process| process.restart(fault, self.bug))?
@@ -365,8 +413,12 @@ impl Model for ConsensusModel {
                     reports: list_members(responders).map(create_entry).collect(),
                     is_log_complete: state.processes[&validator].is_log_complete,
                 };
+                let has_nullified = |peer, view| {
+                    self.bug == Some(Bug::AssumesNullifyVotes)
+                        || state.has_voted(peer, Nullify(view))
+                };
                 update_process(validator, &|process| {
-                    process.handle_recovery_query(&query, &self.schedule)
+                    process.handle_recovery_query(&query, &self.schedule, has_nullified)
                 })
             }
         }

@@ -114,8 +114,13 @@ impl Process {
         }
     }
 
-    pub fn handle_recovery_query(&mut self, query: &RecoveryQuery, schedule: &Schedule) {
-        query.update_guard(&mut self.guard, self.log.status, schedule);
+    pub fn handle_recovery_query(
+        &mut self,
+        query: &RecoveryQuery,
+        schedule: &Schedule,
+        has_nullified: impl Fn(u16, u64) -> bool,
+    ) {
+        query.update_guard(&mut self.guard, self.log.status, schedule, has_nullified);
     }
 
     /// What the driver does after each event.

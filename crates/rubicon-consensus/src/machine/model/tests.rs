@@ -56,6 +56,17 @@ fn lost_disks_of_a_quorum_cause_no_fork() {
 }
 
 #[test]
+fn two_lost_disks_contradict_only_a_void_vote() {
+    let configuration: Configuration = (&[1], &[(0, Wipe), (1, Wipe)]);
+    assert_violation(
+        configuration,
+        Some(Bug::AssumesNullifyVotes),
+        NO_DOUBLE_VOTE,
+    );
+    check_exhaustively(&[configuration, (&[1], &[(1, Wipe), (2, Restore)])]);
+}
+
+#[test]
 fn planted_bugs_are_found() {
     let cases: [(Configuration, _); _] = [
         ((&[1], &[(0, Wipe)]), Bug::NullifiesNotarizedView),

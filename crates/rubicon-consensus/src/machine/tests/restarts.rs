@@ -9,7 +9,7 @@ use rubicon_types::{NodeId, decode, encode};
 
 use super::fixture::{CALL, Fixture, HEALTHY_REPORT, Process, create_proposal};
 use crate::{
-    machine::{Action, ConsensusAction, ConsensusEvent, JournalRecord},
+    machine::{Action, ConsensusAction, ConsensusEvent, JournalRecord, RecoveryQuery},
     message::{ConsensusMessage, PeerReport, PeerRequest, RecoveryQueryResponse},
     schedule::TERM_LENGTH,
     waiting::WaitReason,
@@ -246,6 +246,38 @@ fn incomplete_log_does_not_nullify_a_view_that_may_be_notarized() {
     fixture.advance_to(10_000);
     assert_eq!(fixture.take_wait_reason(), Some(WaitReason::LostVote));
     assert_eq!(fixture.take_votes(), []);
+}
+
+#[test]
+fn lost_vote_is_void_once_two_complete_logs_nullify_and_need_an_incomplete_one() {
+    let votes_after = |nullifier_count, is_peer_wiped: bool| {
+        let mut fixture = restart_validator(false);
+        fixture.enter_view(5);
+        let peers = fixture.list_peers();
+        for &peer in &peers[..nullifier_count] {
+            let vote = ConsensusMessage::BroadcastVote(fixture.sign_vote(peer, Nullify(5)));
+            fixture.receive_message(Channel::Consensus, peer, &vote);
+        }
+        let create_report = |peer| PeerReport {
+            is_log_complete: peer != peers[2] || !is_peer_wiped,
+            notarized_view: 5,
+            ..STALLED_REPORT
+        };
+        let query = RecoveryQuery {
+            highest_view: 5,
+            votes: Vec::new(),
+            reports: peers
+                .iter()
+                .map(|&peer| (peer, create_report(peer)))
+                .collect(),
+            is_log_complete: false,
+        };
+        fixture.handle_event(ConsensusEvent::RecoveryQueryCompleted(query, Vec::new()));
+        fixture.has_started_voting()
+    };
+    assert!(votes_after(2, true));
+    assert!(!votes_after(1, true));
+    assert!(!votes_after(2, false));
 }
 
 #[test]

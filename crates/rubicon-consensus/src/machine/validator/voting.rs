@@ -80,6 +80,11 @@ fn deliver_certificate(context: &mut Context, certificate: &QuorumCertificate) {
     ));
 }
 
+fn has_nullified(peer_votes: &BTreeMap<u16, VecDeque<Vote>>, peer: u16, view: u64) -> bool {
+    let mut votes = peer_votes.get(&peer).into_iter().flatten();
+    votes.any(|vote| vote.subject == VoteSubject::Nullify(view))
+}
+
 impl Voting {
     pub fn new(context: &mut Context, key: SecretKey, recovery: Recovery) -> Self {
         let mut voting = Self {
@@ -342,10 +347,8 @@ impl Voting {
     fn lacks_quorum(&self, context: &Context, view: u64) -> bool {
         let members = &context.members;
         let can_finalize = |&peer: &u16| {
-            let mut votes = self.peer_votes.get(&peer).into_iter().flatten();
             members.is_local(peer)
-                || (context.is_reachable(peer)
-                    && votes.all(|vote| vote.subject != VoteSubject::Nullify(view)))
+                || (context.is_reachable(peer) && !has_nullified(&self.peer_votes, peer, view))
         };
         let peers = 0..members.validator_nodes.len() as u16;
         peers.filter(can_finalize).count() < members.verifier.quorum()
@@ -482,7 +485,9 @@ impl Voting {
             append_record(context, JournalRecord::Vote(vote));
         }
         let schedule = &context.members.schedule;
-        let outcome = query.update_guard(&mut self.guard, self.initial_status, schedule);
+        let is_nullifier = |peer, view| has_nullified(&self.peer_votes, peer, view);
+        let outcome =
+            query.update_guard(&mut self.guard, self.initial_status, schedule, is_nullifier);
         for certificate in certificates {
             self.adopt_certificate(context, certificate);
         }

@@ -6,28 +6,7 @@ use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
-use super::resumes_within;
 use crate::{SOURCE, slow_restarts::measure_resumption, warm_up};
-
-/// recovery-16: no running process remembers which votes the wiped validators have cast.
-#[test]
-#[should_panic(expected = "no master block in 30 s after two validators were wiped")]
-fn two_wiped_validators_rejoin_while_the_others_restart() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let validators = cluster.chain.list_verifiers(SOURCE);
-        let (wiped, others): (Vec<_>, Vec<_>) =
-            (cluster.chain.list_nodes().into_iter()).partition(|id| validators[..2].contains(id));
-        futures::join!(
-            cluster.inject_fault(&wiped, Fault::WipeDisk, 1_000),
-            cluster.inject_fault(&others, Fault::Kill, 1_000)
-        );
-        assert!(
-            resumes_within(cluster, 30_000).await,
-            "no master block in 30 s after two validators were wiped"
-        );
-    });
-}
 
 /// check-2: only the recipients of a vote can tell a validator that its device was rolled back.
 #[test]
