@@ -13,8 +13,10 @@ the fourfold limit was rejected, because each finalization resets that factor.
 Payments still took 59 to 114 s: the owner gave up each attempt after 1.8 s, before the slow verifier had synced it. It now waits at least as long as the last master block took to become final.
 A timeout learned from late votes was rejected, because it would outlast the fault.
 
-**Open.** If only a shard's committee needs the slow validator, the master chain is fast, and that shard's attempts still time out.
+If only a shard's committee needs the slow validator, the master chain is fast, and the shard changes its owner every 3 s, so no timeout of the owner helps. The slow verifier dropped each
+block when the next attempt arrived. It now votes for it after the sync, and the leader [still has the other votes](known-15-replaced-tick-votes.md). That works for the last four attempts,
+which is about 6 s from a tick to the vote.
 
 **Cost.** While the extension lasts, a leader that answers probes but does not propose is replaced later.
 
-**Tests.** `chain_advances_with_slow_syncs_on_needed_validators` and `shard_advances_with_slow_syncs_on_a_needed_validator`.
+**Tests.** `chain_advances_with_slow_syncs_on_needed_validators`, `shard_advances_with_slow_syncs_on_a_needed_validator` and `shard_advances_with_slow_syncs_in_its_committee`.

@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use crate::{
     batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
+    committee_probe::probe_committee,
     failover::{self, FailoverVotes},
     fetch,
     holders::create_shard_config,
@@ -394,6 +395,10 @@ impl<A: Application> Driver<A> {
                     .network
                     .send(recipient, Channel::Probe, encode(&probe).into())
             }
+            Action::ProbeCommittee(verifiers) => self.start_job(|chain| async move {
+                let shard = &chain.blocks;
+                Event::CommitteeProbed(probe_committee(&shard.process, shard.id, &verifiers).await)
+            }),
             Action::RequestFailoverVotes(fault) => {
                 self.failover_votes.request_votes(process, fault)
             }

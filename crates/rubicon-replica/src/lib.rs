@@ -27,6 +27,7 @@ mod block_download;
 mod blocks;
 mod capacity;
 mod chain;
+mod committee_probe;
 mod config;
 mod context;
 mod download_window;

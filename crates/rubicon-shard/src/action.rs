@@ -1,6 +1,6 @@
 //! What the state machine asks of its driver.
 
-use std::{ops::RangeInclusive, sync::Arc};
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use rubicon_engine::{InboundQueue, MissingInput};
 use rubicon_master::{Certificate, OwnerFault};
@@ -75,6 +75,9 @@ pub enum Action<B> {
     SubmitHeader(Arc<Header>),
     /// Send a probe, or its reply, to this replica.
     SendProbe(NodeId, Probe),
+    /// Find out whether a quorum of these verifiers, each with its validator, answers within a few
+    /// seconds. Completed by `CommitteeProbed`.
+    ProbeCommittee(BTreeMap<NodeId, u16>),
     /// Ask the verifiers for failover votes, and collect them. A quorum causes `FailoverCertified`.
     RequestFailoverVotes(OwnerFault),
     /// Sign a failover vote, and send it to this collator.

@@ -14,7 +14,7 @@ use crate::{
     action::Action,
     context::Context,
     event::BatchSummary,
-    proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, Refusal},
+    proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, Refusal, has_clock_stepped_back},
 };
 
 /// Relays can reorder batches. A missing one is fetched once none has arrived for this long.
@@ -159,6 +159,8 @@ pub(crate) struct Candidates<B> {
     last_sealed: Option<Proposal>,
     /// The latest ids that have had a draft. One that was replaced does not start again.
     draft_ids: BTreeSet<ProposalId>,
+    /// The owner and header of each verified block that was replaced while it waited for its sync.
+    unsynced_blocks: BTreeMap<ProposalId, (NodeId, Arc<Header>)>,
 }
 
 impl<B: BatchSummary> Candidates<B> {
@@ -167,6 +169,7 @@ impl<B: BatchSummary> Candidates<B> {
             entries: VecDeque::new(),
             last_sealed: None,
             draft_ids: BTreeSet::new(),
+            unsynced_blocks: BTreeMap::new(),
         }
     }
 
@@ -184,6 +187,7 @@ impl<B: BatchSummary> Candidates<B> {
 
     /// Handles a proposal of the current `owner`.
     pub fn insert_proposal(&mut self, context: &mut Context<B>, owner: NodeId, proposal: Proposal) {
+        self.remove_future_proposals(context.now.chain_ms);
         if let Some(sealed) = self
             .last_sealed
             .as_ref()
@@ -209,6 +213,14 @@ impl<B: BatchSummary> Candidates<B> {
             self.draft_ids.pop_first();
         }
         self.merge_proposal(owner, proposal, context.now.monotonic_ms);
+    }
+
+    /// After a step back of the clock, the earlier proposals would outrank all until it reached them again.
+    fn remove_future_proposals(&mut self, now_ms: u64) {
+        let is_future = |id: ProposalId| has_clock_stepped_back(id.chain_time_ms, now_ms);
+        self.last_sealed.take_if(|sealed| is_future(sealed.id()));
+        self.draft_ids.retain(|&id| !is_future(id));
+        self.entries.retain(|entry| !is_future(entry.proposal.id()));
     }
 
     /// Updates the draft of the accepted `proposal`, or replaces it.
@@ -249,11 +261,36 @@ impl<B: BatchSummary> Candidates<B> {
 
     /// Replaces the candidates at the same height and above, which their owner has abandoned.
     fn push_candidate(&mut self, candidate: Candidate<B>) {
-        (self.entries).retain(|entry| entry.proposal.height < candidate.proposal.height);
+        let is_replaced =
+            |entry: &mut Candidate<B>| entry.proposal.height >= candidate.proposal.height;
+        while let Some(entry) = self.entries.pop_back_if(is_replaced) {
+            if let (Stage::Built(header), SignatureCheck::Passed) = (entry.stage, entry.signatures)
+            {
+                (self.unsynced_blocks).insert(entry.proposal.id(), (entry.owner, header));
+            }
+        }
         if self.entries.len() > MAX_UNFINALIZED_BLOCKS {
             self.entries.pop_front();
         }
         self.entries.push_back(candidate);
+    }
+
+    /// Votes for the block `id` of `epoch`, which is now durable, if it has been replaced. A verifier whose
+    /// syncs outlast the owner's timeout would otherwise never vote.
+    pub fn vote_for_replaced_block(
+        &mut self,
+        context: &mut Context<B>,
+        id: ProposalId,
+        epoch: u32,
+    ) {
+        let block = self.unsynced_blocks.remove(&id);
+        self.unsynced_blocks.retain(|&other_id, _| other_id > id);
+        if let Some((owner, header)) = block
+            && header.epoch == epoch
+            && header.chain_time_ms <= context.now.chain_ms
+        {
+            context.push_action(Action::SendVote(owner, header));
+        }
     }
 
     fn repeat_vote(&mut self, context: &mut Context<B>, id: ProposalId) {
@@ -297,5 +334,6 @@ impl<B: BatchSummary> Candidates<B> {
 
     pub fn remove_final(&mut self, final_height: u64) {
         (self.entries).retain(|entry| entry.proposal.height > final_height);
+        (self.unsynced_blocks).retain(|_, (_, header)| header.height > final_height);
     }
 }

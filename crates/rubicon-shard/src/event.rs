@@ -48,6 +48,8 @@ pub enum Event<B> {
     CatchUpChanged(bool),
     /// Completes `TakeExternals`.
     ExternalsTaken(Flush<B>),
+    /// Completes `ProbeCommittee`, with whether a quorum has answered.
+    CommitteeProbed(bool),
     /// Completes `FetchBatches`. The list is empty after a failure.
     BatchesFetched(ProposalId, Vec<Arc<B>>),
     /// Completes `Build`, with the header if the job finished the block.

@@ -17,7 +17,7 @@ use crate::{
     context::{Context, Now},
     event::{BatchSummary, Event, FinalTip, Flush, InboundView, Probe},
     failover_voter::FailoverVoter,
-    owner::Owner,
+    owner::{AttemptLimiter, Owner},
     proposal::{Proposal, ProposalId},
     standby::Standby,
     sync::{MAX_CURRENT_LAG_BLOCKS, Synchronizer, compute_lag},
@@ -44,6 +44,7 @@ pub struct ShardMachine<B> {
     builder: Builder,
     synchronizer: Synchronizer,
     role: Role<B>,
+    limiter: AttemptLimiter,
     /// Each collator's last sealed proposal that overtook the master block that starts its term.
     early_proposals: BTreeMap<NodeId, Proposal>,
     voted_height: u64,
@@ -108,6 +109,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             candidates: Candidates::new(),
             builder: Builder::default(),
             synchronizer: Synchronizer::default(),
+            limiter: AttemptLimiter::default(),
             early_proposals: BTreeMap::new(),
             voted_height: 0,
             has_new_events: false,
@@ -159,6 +161,9 @@ impl<B: BatchSummary> ShardMachine<B> {
                 }
             }
             Event::ExternalsTaken(flush) => self.handle_flush(flush),
+            Event::CommitteeProbed(has_quorum) => {
+                (self.limiter).handle_probe_result(&mut self.context, has_quorum)
+            }
             Event::BatchesFetched(id, batches) => {
                 if let Some(candidate) = self.candidates.find_by_id(id) {
                     candidate.schedule_fetch(now.monotonic_ms);
@@ -310,6 +315,9 @@ impl<B: BatchSummary> ShardMachine<B> {
         if let Role::Owner(owner) = &mut self.role
             && let Some((proposal, batches)) = owner.handle_flush(&mut self.context, flush)
         {
+            if proposal.is_sealed {
+                self.limiter.handle_attempt(&mut self.context);
+            }
             self.handle_proposal(self.context.config.local_id, proposal);
             batches
                 .into_iter()
@@ -332,6 +340,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     }
 
     fn handle_log_sync(&mut self, id: ProposalId, epoch: u32) {
+        (self.candidates).vote_for_replaced_block(&mut self.context, id, epoch);
         if let Some(candidate) = self.candidates.find_by_id(id)
             && let Stage::Built(header) = &candidate.stage
             && header.epoch == epoch
@@ -345,6 +354,7 @@ impl<B: BatchSummary> ShardMachine<B> {
 
     fn handle_final_block(&mut self, tip: FinalTip) {
         self.synchronizer.handle_progress();
+        self.limiter.handle_final_block();
         self.candidates.remove_final(tip.height);
         if let Role::Owner(owner) = &mut self.role {
             owner.handle_final_block(&mut self.context, tip);
@@ -400,7 +410,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                     }
                 }
             }
-            Role::Owner(owner) => owner.advance(context, builder.final_height()),
+            Role::Owner(owner) => owner.advance(context, builder.final_height(), &self.limiter),
             Role::Standby(standby) => standby.advance(context, builder.final_height()),
             Role::Verifier(_) | Role::Starting | Role::CheckingLastPlan => {}
         }

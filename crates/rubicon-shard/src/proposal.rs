@@ -8,6 +8,11 @@ pub const MAX_BLOCK_BATCHES: usize = 1024;
 /// The maximum difference between a proposal's chain time and the local clock on arrival.
 pub(crate) const MAX_CLOCK_DIFFERENCE_MS: u64 = 2_000;
 
+/// Whether the chain clock has stepped back since a proposal for `chain_time_ms` was made or accepted.
+pub(crate) fn has_clock_stepped_back(chain_time_ms: u64, now_ms: u64) -> bool {
+    chain_time_ms > now_ms + MAX_CLOCK_DIFFERENCE_MS
+}
+
 /// A block's inputs so far. The network authenticates the owner as their origin.
 ///
 /// An unsealed proposal is a *draft*. Each proposal repeats what the earlier drafts of its tick

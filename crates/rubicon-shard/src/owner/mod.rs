@@ -6,6 +6,7 @@
 
 mod attempt;
 mod draft;
+mod limiter;
 
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
@@ -13,6 +14,7 @@ use rubicon_engine::{BuildError, PlanError};
 use rubicon_master::{OVERLOAD_TIMEOUT_MS, OwnerEvent};
 use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
+pub(crate) use self::limiter::AttemptLimiter;
 use self::{
     attempt::{Attempt, EPOCH_END_REASON, LOST_RACE_REASON, count_attempt},
     draft::Draft,
@@ -21,7 +23,7 @@ use crate::{
     action::Action,
     context::Context,
     event::{BatchSummary, FinalTip, Flush},
-    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId},
+    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId, has_clock_stepped_back},
 };
 
 /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
@@ -67,7 +69,12 @@ impl<B: BatchSummary> Owner<B> {
     }
 
     /// Takes every step that is due. The local final block has `final_height`.
-    pub fn advance(&mut self, context: &mut Context<B>, final_height: u64) {
+    pub fn advance(
+        &mut self,
+        context: &mut Context<B>,
+        final_height: u64,
+        limiter: &AttemptLimiter,
+    ) {
         self.attempts
             .iter_mut()
             .for_each(|attempt| attempt.advance(context));
@@ -79,6 +86,11 @@ impl<B: BatchSummary> Owner<B> {
                 self.master_delay_ms = context.now.chain_ms.saturating_sub(context.master.time_ms);
             }
         }
+        if has_clock_stepped_back(self.sealed_tick_ms, context.now.chain_ms) {
+            self.sealed_tick_ms = context.now.tick_ms();
+            let certified = self.attempts.iter().filter(|entry| entry.is_certified());
+            self.abandon_from(context, certified.count(), "clock_stepped");
+        }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
                 self.certified_tick_ms = last.proposal.chain_time_ms;
@@ -89,7 +101,7 @@ impl<B: BatchSummary> Owner<B> {
                 self.timeout_count += 1;
             }
         }
-        self.open_draft(context, final_height);
+        self.open_draft(context, final_height, limiter);
         let may_seal = self.attempts.back().is_none_or(Attempt::is_certified);
         if let Some(draft) = &mut self.draft {
             draft.request_flush(context, may_seal);
@@ -97,7 +109,12 @@ impl<B: BatchSummary> Owner<B> {
     }
 
     /// Fixes the next block's parent and tick, as soon as the parent has been built.
-    fn open_draft(&mut self, context: &mut Context<B>, final_height: u64) {
+    fn open_draft(
+        &mut self,
+        context: &mut Context<B>,
+        final_height: u64,
+        limiter: &AttemptLimiter,
+    ) {
         let (entry, tick_ms) = (context.get_entry(), context.now.tick_ms());
         let (parent, parent_hash) = match self.attempts.back().map(|last| &last.built) {
             Some(Some((header, hash))) => (&**header, *hash),
@@ -108,6 +125,7 @@ impl<B: BatchSummary> Owner<B> {
         let chain_time_ms = (previous_ms + 1).next_multiple_of(TICK_MS).max(tick_ms);
         if self.attempts.len() < MAX_UNFINALIZED_BLOCKS
             && self.timeout_count < MAX_TIMEOUTS_PER_MASTER_BLOCK
+            && limiter.allows_attempt()
         {
             let create_draft = || Draft::new(self.term, parent, parent_hash, chain_time_ms);
             return self
@@ -118,8 +136,14 @@ impl<B: BatchSummary> Owner<B> {
         let height = parent.height + 1;
         context.poll_chain_time(tick_ms + TICK_MS);
         if chain_time_ms == tick_ms {
-            let detail = "the master chain has not finalized the previous blocks";
-            self.log_abort(context, height, "not_final", &detail);
+            let (reason, detail) = match limiter.allows_attempt() {
+                true => (
+                    "not_final",
+                    "the master chain has not finalized the previous blocks",
+                ),
+                false => ("no_quorum", "no quorum of the shard's committee answers"),
+            };
+            self.log_abort(context, height, reason, &detail);
         }
     }
 

@@ -85,6 +85,8 @@ pub struct Replica {
     pub sent_proposal: Option<Proposal>,
     /// The argument of the last `TakeExternals`.
     pub block_space: Option<BlockSpace>,
+    /// How far the chain clock has stepped back.
+    pub clock_lag_ms: u64,
     inbound: InboundView,
     elapsed_ms: u64,
 }
@@ -136,6 +138,7 @@ impl Replica {
             master,
             sent_proposal: None,
             block_space: None,
+            clock_lag_ms: 0,
             inbound: InboundView::default(),
             elapsed_ms,
         };
@@ -150,7 +153,7 @@ impl Replica {
     /// Returns the resulting actions, without those that only log a batch.
     pub fn handle_event(&mut self, event: Event<TestBatch>) -> String {
         let now = Now {
-            chain_ms: START_MS + self.elapsed_ms,
+            chain_ms: START_MS + self.elapsed_ms - self.clock_lag_ms,
             monotonic_ms: MonotonicMs::from_origin(self.elapsed_ms),
         };
         self.machine.handle_event(now, event);

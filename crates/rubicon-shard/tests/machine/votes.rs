@@ -29,6 +29,34 @@ fn vote_waits_for_the_sync_the_signatures_and_the_tick() {
 }
 
 #[test]
+fn replaced_block_gets_its_vote_after_its_sync_only_with_valid_signatures() {
+    for (are_valid, expected) in [(true, "SendVote"), (false, "")] {
+        let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
+        replica.handle_event(Event::SignaturesChecked(id, are_valid));
+        replica.receive_proposal(Proposal {
+            chain_time_ms: START_MS + 2 * TICK_MS,
+            ..create_sealed(&[], 0)
+        });
+        assert_eq!(replica.handle_event(Event::LogSynced(id, 1)), expected);
+    }
+}
+
+#[test]
+fn proposals_from_before_a_step_back_of_the_clock_outrank_no_later_one() {
+    let mut replica = Replica::start_at(VERIFIER, 50 * TICK_MS);
+    replica.receive_proposal(Proposal {
+        chain_time_ms: START_MS + 50 * TICK_MS,
+        ..create_sealed(&[1], 1)
+    });
+    replica.clock_lag_ms = 50 * TICK_MS;
+    assert!(
+        replica
+            .receive_proposal(create_sealed(&[], 0))
+            .starts_with("Build")
+    );
+}
+
+#[test]
 fn invalid_signature_prevents_the_vote() {
     let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
     replica.handle_event(Event::SignaturesChecked(id, false));

@@ -4,7 +4,9 @@ use rubicon_client::proto::PaymentStatus;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, TICK_MS};
 
-use crate::{DESTINATION, SOURCE, assert_event, wait_for_answer, warm_up};
+use crate::{
+    DESTINATION, SOURCE, assert_event, known_issues::shard_resumes_within, wait_for_answer, warm_up,
+};
 
 const DAY_MS: i64 = 86_400_000;
 const STEPS_MS: [i64; 5] = [DAY_MS, 600_000, 4_000, -30_000, -DAY_MS];
@@ -270,4 +272,40 @@ fn rebooted_validators_remember_the_lead_of_collators_that_stop_answering() {
         step_clocks(cluster, &validators, 25_000);
         settle_payment(cluster, RESUME_TIMEOUT_MS).await;
     });
+}
+
+/// Stops `nodes` for 46 s, and restarts them with wall clocks that are `lag_ms` behind.
+pub(crate) async fn reboot_with_lag(cluster: &Cluster, nodes: &[NodeId], lag_ms: i64) {
+    cluster.start_fault(nodes, Fault::PowerLoss, 46_000);
+    cluster.sleep_ms(1_000).await;
+    nodes.iter().for_each(|id| cluster.step_clock(*id, -lag_ms));
+    cluster.sleep_ms(45_000).await;
+}
+
+#[test]
+fn shard_resumes_after_all_but_its_collator_reboot_with_slow_clocks() {
+    for lag_ms in [0, 45_000] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let signed = cluster.sign_config_change(|config| {
+                config.epoch += 1;
+                config.shards[SOURCE.index()].collators.truncate(1);
+            });
+            assert!(cluster.commit_config_change(&signed, 5_000).await);
+            cluster.wait_for_activation(10_000).await;
+            cluster.wait_for_blocks(4, 10_000).await;
+            let mut nodes = cluster.chain.list_nodes();
+            nodes.retain(|id| *id != cluster.get_owner(SOURCE));
+            reboot_with_lag(cluster, &nodes, lag_ms).await;
+            cluster.sleep_ms(5_000).await;
+            nodes.iter().for_each(|id| cluster.step_clock(*id, lag_ms));
+            cluster.sleep_ms(5_000).await;
+            let has_resumed = shard_resumes_within(cluster, 10_000).await;
+            assert!(has_resumed || lag_ms > 0);
+            assert!(
+                has_resumed,
+                "a shard makes no block after its clock stepped back"
+            );
+        });
+    }
 }

@@ -223,3 +223,27 @@ fn unsynced_shard_keeps_the_slices_that_a_stopped_destination_needs() {
         wait_until_ready(cluster, id, 30_000).await;
     });
 }
+
+#[test]
+fn log_stops_growing_while_a_committee_lacks_its_quorum() {
+    let parameters = ChainParameters {
+        validator_count: 7,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        cluster.stop_traffic();
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.start_fault(&verifiers[2..], Fault::Kill, 100_000);
+        let count_blocks = || list_records(cluster, verifiers[0], BLOCK_KIND, SOURCE).len();
+        cluster.sleep_ms(30_000).await;
+        let (height, block_count) = (cluster.get_height(SOURCE), count_blocks());
+        cluster.sleep_ms(60_000).await;
+        assert_eq!(cluster.get_height(SOURCE), height);
+        let added_count = count_blocks() - block_count;
+        assert!(
+            added_count <= 3,
+            "without a committee's quorum, the log grew by {added_count} blocks of one height"
+        );
+    });
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rubicon_network::simulated::LinkConditions;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 
-use crate::{SOURCE, sync::wait_until_ready, warm_up};
+use crate::{SOURCE, known_issues::shard_resumes_within, sync::wait_until_ready, warm_up};
 
 pub(crate) fn set_round_trip(cluster: &Cluster, round_trip_ms: u64) {
     cluster.fabric.set_conditions(LinkConditions {
@@ -98,5 +98,27 @@ fn shard_advances_with_slow_syncs_on_a_needed_validator() {
             "with slow syncs, the shard advanced in only {block_count} of {master_count} master blocks"
         );
         set_sync_delay(Duration::from_millis(1));
+    });
+}
+
+#[test]
+fn shard_advances_with_slow_syncs_in_its_committee() {
+    let parameters = ChainParameters {
+        validator_count: 7,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.kill_node(verifiers[0]);
+        for delay_ms in [200, 2_000, 1] {
+            let delay = Duration::from_millis(delay_ms);
+            cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
+            cluster.sleep_ms(10_000).await;
+            assert!(
+                shard_resumes_within(cluster, 20_000).await,
+                "with syncs of {delay_ms} ms in its committee, the shard has stopped"
+            );
+        }
     });
 }

@@ -2,19 +2,10 @@
 
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, Recipient};
-use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
-use rubicon_types::NodeId;
+use rubicon_simulation::{ChainParameters, run_scenario};
 
-use super::{poll_until, shard_resumes_within};
-use crate::SOURCE;
-
-/// Stops `nodes` for 46 s, and restarts them with wall clocks that are `lag_ms` behind.
-async fn reboot_with_lag(cluster: &Cluster, nodes: &[NodeId], lag_ms: i64) {
-    cluster.start_fault(nodes, Fault::PowerLoss, 46_000);
-    cluster.sleep_ms(1_000).await;
-    nodes.iter().for_each(|id| cluster.step_clock(*id, -lag_ms));
-    cluster.sleep_ms(45_000).await;
-}
+use super::poll_until;
+use crate::{SOURCE, clocks::reboot_with_lag};
 
 /// suspected-3: such a reboot is indistinguishable from a shorter stop with right clocks.
 #[test]
@@ -37,36 +28,6 @@ fn expired_payment_stays_void_after_a_reboot_with_slow_clocks() {
             let is_executed = get_answer().is_some_and(|status| status != PaymentStatus::Expired);
             assert!(!is_executed || lag_ms > 0);
             assert!(!is_executed, "a payment executed 26 s after its expiry");
-        });
-    }
-}
-
-/// core-3: one running collator of two cannot stop the validators from moving its clock back.
-#[test]
-#[should_panic(expected = "a shard makes no block after its clock stepped back")]
-fn shard_resumes_after_all_but_its_collator_reboot_with_slow_clocks() {
-    for lag_ms in [0, 45_000] {
-        run_scenario(1, ChainParameters::default(), async |cluster| {
-            cluster.wait_for_blocks(4, 10_000).await;
-            let signed = cluster.sign_config_change(|config| {
-                config.epoch += 1;
-                config.shards[SOURCE.index()].collators.truncate(1);
-            });
-            assert!(cluster.commit_config_change(&signed, 5_000).await);
-            cluster.wait_for_activation(10_000).await;
-            cluster.wait_for_blocks(4, 10_000).await;
-            let mut nodes = cluster.chain.list_nodes();
-            nodes.retain(|id| *id != cluster.get_owner(SOURCE));
-            reboot_with_lag(cluster, &nodes, lag_ms).await;
-            cluster.sleep_ms(5_000).await;
-            nodes.iter().for_each(|id| cluster.step_clock(*id, lag_ms));
-            cluster.sleep_ms(5_000).await;
-            let has_resumed = shard_resumes_within(cluster, 10_000).await;
-            assert!(has_resumed || lag_ms > 0);
-            assert!(
-                has_resumed,
-                "a shard makes no block after its clock stepped back"
-            );
         });
     }
 }

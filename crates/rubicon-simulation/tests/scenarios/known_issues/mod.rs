@@ -3,7 +3,6 @@
 mod admission;
 mod byzantine;
 mod clocks;
-mod committees;
 mod congestion;
 mod latency;
 mod overload;
@@ -28,17 +27,8 @@ pub(crate) async fn poll_until(
     true
 }
 
-/// Whether a new master block becomes final within `timeout_ms`.
-async fn resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
-    let start_ms = cluster.runtime.now_ms();
-    poll_until(cluster, timeout_ms, || {
-        cluster.get_master_state().time_ms > start_ms
-    })
-    .await
-}
-
 /// Whether `SOURCE` gets two more final blocks within `timeout_ms`.
-async fn shard_resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
+pub(crate) async fn shard_resumes_within(cluster: &Cluster, timeout_ms: u64) -> bool {
     let height = cluster.get_height(crate::SOURCE) + 2;
     poll_until(cluster, timeout_ms, || {
         cluster.get_height(crate::SOURCE) >= height

@@ -1,15 +1,10 @@
 //! Logs that keep too much or too little.
 
 use rubicon_replica::ReadError;
-use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
-use crate::{
-    DESTINATION, SOURCE, create_pruning_parameters,
-    resources::{BLOCK_KIND, list_records},
-    sync::wait_until_ready,
-    warm_up,
-};
+use crate::{DESTINATION, SOURCE, create_pruning_parameters, sync::wait_until_ready, warm_up};
 
 /// known-18: a trace needs the block's inbound slices, which their sources prune independently.
 #[test]
@@ -74,32 +69,6 @@ fn log_stays_within_its_budget_while_a_shard_is_stopped() {
             .list_collators(DESTINATION)
             .into_iter()
             .for_each(|id| cluster.start_node(id));
-    });
-}
-
-/// core-1: a log keeps every attempt at a height until that height is final.
-#[test]
-#[should_panic(expected = "without a committee's quorum, the log grew")]
-fn log_stops_growing_while_a_committee_lacks_its_quorum() {
-    let parameters = ChainParameters {
-        validator_count: 7,
-        ..ChainParameters::default()
-    };
-    run_scenario(1, parameters, async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        cluster.stop_traffic();
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        cluster.start_fault(&verifiers[2..], Fault::Kill, 100_000);
-        let count_blocks = || list_records(cluster, verifiers[0], BLOCK_KIND, SOURCE).len();
-        cluster.sleep_ms(30_000).await;
-        let (height, block_count) = (cluster.get_height(SOURCE), count_blocks());
-        cluster.sleep_ms(60_000).await;
-        assert_eq!(cluster.get_height(SOURCE), height);
-        let added_count = count_blocks() - block_count;
-        assert!(
-            added_count <= 3,
-            "without a committee's quorum, the log grew by {added_count} blocks of one height"
-        );
     });
 }
 
