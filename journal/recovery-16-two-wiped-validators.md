@@ -9,8 +9,8 @@
 **Fix.** If more than `f` logs are incomplete, a validator nullifies `H` once more than `f` validators with complete logs have.
 
 **Why that cannot fork.** A finalization of `H` needs a quorum, and so one of those validators. An honest one with a complete log never casts both votes. A Byzantine one could, but
-with `f + 1` lost disks it could already fork the chain, by reporting a lower view. An earlier analysis rejected the rule because it overlooked that. Within the fault model, the other
-validators are a quorum, and the rule applies only if a Byzantine one falsely reports an incomplete log. The lost disk is then one of the `f` faults that Simplex tolerates.
+with `f + 1` lost disks it could already fork the chain, by reporting a lower view. An earlier analysis rejected the rule because it overlooked that. Within the fault model, at most `f` validators
+report an incomplete log, even if the Byzantine ones lie, so the rule never applies.
 
 **Cost.** If the processes stopped between a wiped validator's finalize vote and the others' logging of the notarization, its nullify vote contradicts that vote, which can never count.
 No rule avoids this with the present records: the intact logs are the same whether or not it voted, and the view cannot be left without it. Logging each notarize vote with its block would
