@@ -66,8 +66,8 @@ use runner::EpochRunner;
 pub use message::{Acknowledgement, decode_tick_vote, decode_vote, is_epoch_end_proposal};
 
 pub use offline::{
-    append_checkpoint, append_final_block, read_finalize_vote_view, read_fork_evidence,
-    read_stored_checkpoints, read_stored_notarizations,
+    append_checkpoint, append_final_block, list_stored_blocks, read_finalize_vote_view,
+    read_fork_evidence, read_stored_block, read_stored_checkpoints, read_stored_notarizations,
 };
 pub use schedule::TERM_LENGTH;
 pub use witness::Witness;

@@ -27,6 +27,18 @@ pub async fn read_stored_checkpoints(
     checkpoints
 }
 
+/// The height and location of each final master block in a log.
+pub fn list_stored_blocks(
+    records: &[(RecordKey, Location)],
+) -> impl Iterator<Item = (u64, Location)> {
+    RecordKind::FinalBlock.select_records(records)
+}
+
+/// Reads one of [`list_stored_blocks`] if it is intact, without verifying it.
+pub async fn read_stored_block(store: &Store, location: Location) -> Option<Arc<FinalMasterBlock>> {
+    read_record(store, location).await
+}
+
 /// Reads the evidence with which the owner of a log has halted, without verifying it.
 pub async fn read_fork_evidence(
     store: &Store,

@@ -20,7 +20,7 @@ use crate::{
     queue::{DISCARDED_OFFSET, WriteQueue},
     record::{HEADER_BYTES, SegmentId},
     recovery::{Recovery, evict_last_segment, recover_store},
-    retirement::complete_retirement,
+    retirement::{RETIRED_DIRECTORY_PREFIX, complete_retirement},
     synced_length::SyncedLength,
     writer::{SegmentWriter, run_writer},
 };
@@ -151,8 +151,43 @@ impl Store {
         disk: Arc<dyn Disk>,
         chain_id: Hash,
     ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
+        Self::open_stopped(None, disk, chain_id)
+    }
+
+    /// The sorted names of the subdirectories that [`retire_files`](crate::retire_files) has created.
+    pub async fn list_retired_stores(&self) -> Vec<String> {
+        let result = (self
+            .shared
+            .run_io(|shared| shared.disk.list_subdirectories()))
+        .await;
+        let mut names = result
+            .inspect_err(|error| tracing::warn!(%error, "cannot list the retired stores"))
+            .unwrap_or_default();
+        names.retain(|name| name.starts_with(RETIRED_DIRECTORY_PREFIX));
+        names.sort();
+        names
+    }
+
+    /// Like [`Self::open_read_only`], for one of [`Self::list_retired_stores`].
+    pub async fn open_retired_store(
+        &self,
+        name: String,
+    ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
+        let open = move |shared: &StoreState| {
+            let disk = (shared.disk.open_subdirectory(&name)).with_context("open", &name)?;
+            Self::open_stopped(shared.runtime.clone(), disk, shared.chain_id)
+        };
+        self.shared.run_io(open).await
+    }
+
+    /// With a `runtime`, reads do not block the calling thread.
+    fn open_stopped(
+        runtime: Option<Runtime>,
+        disk: Arc<dyn Disk>,
+        chain_id: Hash,
+    ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
         let recovery = recover_store(&*disk, chain_id)?;
-        let (store, records) = Self::new(None, disk, chain_id, StoreConfig::default(), recovery);
+        let (store, records) = Self::new(runtime, disk, chain_id, StoreConfig::default(), recovery);
         store.shared.stop();
         store.shared.load_completeness()?;
         Ok((store, records))

@@ -18,6 +18,7 @@ mod coverage;
 mod policy;
 mod repair;
 mod report;
+mod retired;
 mod server;
 
 use std::{

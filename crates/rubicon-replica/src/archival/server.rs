@@ -8,13 +8,15 @@ use rubicon_archive::protocol::{Answer, HistoryRequest, MasterBlocks};
 use rubicon_engine::Application;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, NodeId, Role, decode, encode};
+use rubicon_types::{NodeId, Role, decode, encode};
 use tokio::sync::Semaphore;
 
+use super::retired::RetiredCache;
 use crate::{
     blocks::BlockStore,
     context::{ShardMap, ShardMapWatch},
     process::Process,
+    protocol::BlockBody,
     server::FINALITY_TIMEOUT_MS,
     service::ServiceSlot,
     snapshot::{self, Snapshots},
@@ -47,6 +49,7 @@ pub(super) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl
     if permits.iter().all(Option::is_none) {
         return;
     }
+    let retired = Arc::new(RetiredCache::default());
     process.runtime.clone().spawn("history_server", async move {
         while let Some((peer, bytes, responder)) = requests.recv().await {
             if let Some([request_permits, read_permits]) =
@@ -55,11 +58,13 @@ pub(super) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl
                 && let Ok(request_permit) = request_permits.try_acquire_owned()
             {
                 let (task_process, shards) = (process.clone(), shards.borrow().clone());
+                let retired = retired.clone();
                 process.runtime.spawn("history_request", async move {
                     let _permits = (request_permit, read_permits.acquire().await);
                     let mut slot = None;
                     let response =
-                        answer_request(&task_process, &shards, peer, request, &mut slot).await;
+                        answer_request(&task_process, &shards, &retired, peer, request, &mut slot)
+                            .await;
                     let byte_count = response.len();
                     responder.respond(response);
                     if let Some(slot) = slot {
@@ -75,6 +80,7 @@ pub(super) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl
 async fn answer_request<'a>(
     process: &'a Process,
     shards: &ShardMap<Snapshots<impl Application>>,
+    retired: &RetiredCache,
     peer: NodeId,
     request: HistoryRequest,
     slot: &mut Option<ServiceSlot<'a>>,
@@ -86,7 +92,7 @@ async fn answer_request<'a>(
             Some(Answer::Found(master.finality().list_epoch_starts())),
         ),
         HistoryRequest::MasterBlocks { height } => {
-            encode_response(process, read_master_blocks(process, height).await)
+            encode_response(process, read_master_blocks(process, retired, height).await)
         }
         HistoryRequest::MasterState => {
             encode_response(process, master.prove_state().1.map(Answer::Found))
@@ -103,11 +109,19 @@ async fn answer_request<'a>(
             ..
         } => {
             let read = async {
-                let shard = &shards.get(&shard)?.chain.blocks;
+                let blocks = &shards.get(&shard)?.chain.blocks;
                 let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
-                let is_final = shard.wait_if_next(height, timeout).await;
+                let is_final = blocks.wait_if_next(height, timeout).await;
                 *slot = Some(process.service.acquire_slot(peer).await.ok()?);
-                match read_block(shard, height, hash).await {
+                let mut stored = blocks.log.read_block(height, hash).await;
+                if stored.is_none() && is_final {
+                    // The first request indexes the retired stores, which must not hold up a slot.
+                    *slot = None;
+                    let history = retired.load_history(process).await;
+                    *slot = Some(process.service.acquire_slot(peer).await.ok()?);
+                    stored = history.read_shard_block(shard, height, hash).await;
+                }
+                match expand_block(blocks, stored).await {
                     Some(bytes) => Some(request.create_block_answer(bytes.into())),
                     None => is_final.then(|| Answer::Absent {
                         next_height: height + 1,
@@ -136,7 +150,11 @@ fn encode_response(process: &Process, answer: Option<Answer<impl BorshSerialize>
     encode(&(epoch, answer.unwrap_or(Answer::Pending))).into()
 }
 
-async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answer<MasterBlocks>> {
+async fn read_master_blocks(
+    process: &Process,
+    retired: &RetiredCache,
+    first_height: u64,
+) -> Option<Answer<MasterBlocks>> {
     let master = &process.master;
     let wait = async {
         master
@@ -148,31 +166,38 @@ async fn read_master_blocks(process: &Process, first_height: u64) -> Option<Answ
     };
     process.runtime.timeout(MASTER_TIMEOUT, wait).await??;
     let (mut blocks, mut byte_count) = (Vec::new(), 0);
+    let history = match master.read_block(first_height).await {
+        Some(_) => Arc::default(),
+        None => retired.load_history(process).await,
+    };
     let mut heights = first_height..first_height + MAX_MASTER_BLOCKS;
     while byte_count < MASTER_RESPONSE_BYTES
         && let Some(height) = heights.next()
-        && let Some(block) = master.read_block(height).await
+        && let Some(block) = match master.read_block(height).await {
+            None => history.read_master_block(height).await,
+            block => block,
+        }
     {
         byte_count += borsh::object_length(&block).ok()?;
         blocks.push(block);
     }
     Some(match blocks.is_empty() {
         true => Answer::Absent {
-            next_height: master
-                .find_stored_height(first_height + 1)
+            next_height: (master.find_stored_height(first_height + 1).into_iter())
+                .chain(history.find_master_height(first_height + 1))
+                .min()
                 .unwrap_or(first_height + 1),
         },
         false => Answer::Found(blocks),
     })
 }
 
-/// Reads the block and expands its batches, because the requester has no accounts. The requester verifies it.
-async fn read_block<A: Application>(
+/// Expands the batches of a `stored` block, because the requester has no accounts. The requester verifies it.
+async fn expand_block<A: Application>(
     shard: &Arc<BlockStore<A>>,
-    height: u64,
-    hash: Hash,
+    stored: Option<(BlockBody, Vec<Bytes>)>,
 ) -> Option<Vec<u8>> {
-    let (body, batches) = shard.log.read_block(height, hash).await?;
+    let (body, batches) = stored?;
     let (runtime, shard) = (&shard.process.runtime, shard.clone());
     let expand = move || {
         let mut parts = vec![Bytes::from(encode(&body.record))];

@@ -54,6 +54,17 @@ impl FileDisk {
         })
     }
 
+    fn list_entries(&self, is_directory: bool) -> io::Result<Vec<String>> {
+        fs::read_dir(&self.path)?
+            .filter(|entry| {
+                !entry
+                    .as_ref()
+                    .is_ok_and(|entry| entry.path().is_dir() != is_directory)
+            })
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect()
+    }
+
     fn get_writable_path(&self, name: &str) -> io::Result<PathBuf> {
         if !self.is_writable {
             return Err(io::ErrorKind::ReadOnlyFilesystem.into());
@@ -78,10 +89,7 @@ fn create_directory_durably(path: &Path) -> io::Result<()> {
 
 impl Disk for FileDisk {
     fn list_files(&self) -> io::Result<Vec<String>> {
-        fs::read_dir(&self.path)?
-            .filter(|entry| !entry.as_ref().is_ok_and(|entry| entry.path().is_dir()))
-            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
-            .collect()
+        self.list_entries(false)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
@@ -107,6 +115,15 @@ impl Disk for FileDisk {
 
     fn create_subdirectory(&self, name: &str) -> io::Result<()> {
         create_directory_durably(&self.get_writable_path(name)?)
+    }
+
+    fn list_subdirectories(&self) -> io::Result<Vec<String>> {
+        self.list_entries(true)
+    }
+
+    fn open_subdirectory(&self, name: &str) -> io::Result<Arc<dyn Disk>> {
+        let disk = Self::open_read_only(self.path.join(name));
+        Ok(Arc::new(disk.map_err(io::Error::other)?))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

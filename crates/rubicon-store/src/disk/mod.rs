@@ -27,6 +27,16 @@ pub trait Disk: Send + Sync + 'static {
         Ok(())
     }
 
+    /// Returns the names of all subdirectories, in any order. A simulated disk has none.
+    fn list_subdirectories(&self) -> io::Result<Vec<String>> {
+        Ok(Vec::new())
+    }
+
+    /// Opens one of [`Disk::list_subdirectories`] for reading.
+    fn open_subdirectory(&self, _name: &str) -> io::Result<Arc<dyn Disk>> {
+        Err(io::ErrorKind::NotFound.into())
+    }
+
     /// Removes a file.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 

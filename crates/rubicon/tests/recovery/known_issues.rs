@@ -3,15 +3,14 @@
 
 use std::time::Duration;
 
-use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_deploy::ChainSpec;
 use rubicon_types::ShardId;
 
 use crate::{
-    chain::{Account, Chain, wait_until},
+    chain::{Account, Chain},
     common::create_command,
     replaced_collators::restart_outdated_gateway,
     resends::{drop_current_branch, sign_payment, submit_payment},
-    sources::approve_plan_without_history,
 };
 
 /// Returns a chain with one settled payment of 1, and its payer and payee.
@@ -37,37 +36,6 @@ fn gateway_without_an_indexer_finds_replaced_collators() {
     assert!(
         is_ready,
         "a gateway that missed the replacement of every collator is unready after 10 s"
-    );
-}
-
-/// recovery-7: only `recover apply` copies unarchived blocks out of the retired files.
-#[test]
-#[should_panic(expected = "history that the absent processes held is lost")]
-fn process_that_misses_a_plan_keeps_its_unarchived_blocks() {
-    let chain = approve_plan_without_history();
-    chain.run_command("recover apply --plan plan");
-    chain.restore_disks(&chain.list_nodes(RoleKind::Collator));
-    let replicas = chain.list_all_replicas();
-    rubicon_deploy::confirm_start(chain.deployment(), &replicas).unwrap();
-    chain.start_nodes(&replicas);
-    wait_until("the collators have joined the new epoch", || {
-        replicas.iter().all(|&node| chain.is_ready(node))
-    });
-    chain.start_all();
-    let payee = chain.find_account(ShardId(1)).address;
-    let mut entries = Vec::new();
-    wait_until("the statement has the last credit", || {
-        let page: serde_json::Value =
-            serde_json::from_str(&chain.run_client(&format!("statement {payee} --json")))
-                .unwrap_or_default();
-        entries = page["entries"].as_array().cloned().unwrap_or_default();
-        entries.last().is_some_and(|entry| entry["amount"] == "300")
-    });
-    drop(chain);
-    assert_eq!(
-        entries.len(),
-        3,
-        "history that the absent processes held is lost"
     );
 }
 

@@ -216,8 +216,8 @@ fn chain_without_an_archiver_is_restored_from_the_archive_of_its_indexer() {
 }
 
 /// Returns a chain with wiped disks and an approved plan. Only the disks' backups have its first payment.
-pub fn approve_plan_without_history() -> Chain {
-    let chain = Chain::start(ChainSpec::for_test_chain(15, 2, 1));
+fn approve_plan_without_history(validator_count: u16, streams: &[&str]) -> Chain {
+    let chain = Chain::start(ChainSpec::for_test_chain(15, 2, validator_count));
     archive_payment(&chain, 1);
     chain.supervisor().stop_all().unwrap();
     // The archiver takes snapshots after a recovery, so a state needs none of the earlier blocks.
@@ -233,7 +233,9 @@ pub fn approve_plan_without_history() -> Chain {
     });
     archive_payment(&chain, 300);
     chain.supervisor().stop_all().unwrap();
-    fs::remove_dir_all(archive.join("epoch-1/shard-0/blocks")).unwrap();
+    for stream in streams {
+        fs::remove_dir_all(archive.join("epoch-1").join(stream)).unwrap();
+    }
     let replicas = chain.list_all_replicas();
     chain.back_up_disks(&replicas);
     chain.wipe_disks(&[&replicas[..], &chain.list_nodes(RoleKind::Indexer)].concat());
@@ -244,9 +246,47 @@ pub fn approve_plan_without_history() -> Chain {
 
 #[test]
 fn applying_a_plan_keeps_the_local_history_that_it_lacks() {
-    let chain = approve_plan_without_history();
+    let chain = approve_plan_without_history(1, &["shard-0/blocks"]);
     chain.restore_disks(&chain.list_all_replicas());
     chain.run_command("recover apply --plan plan");
+    chain.start_all();
+    chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300]);
+}
+
+#[test]
+fn process_that_misses_a_plan_keeps_its_unarchived_blocks() {
+    let chain = approve_plan_without_history(1, &["shard-0/blocks"]);
+    chain.run_command("recover apply --plan plan");
+    chain.restore_disks(&chain.list_nodes(RoleKind::Collator));
+    let replicas = chain.list_all_replicas();
+    rubicon_deploy::confirm_start(chain.deployment(), &replicas).unwrap();
+    chain.start_nodes(&replicas);
+    wait_until("the collators have joined the new epoch", || {
+        replicas.iter().all(|&node| chain.is_ready(node))
+    });
+    chain.start_all();
+    let payee = chain.find_account(ShardId(1)).address;
+    let mut entries = Vec::new();
+    wait_until("the statement has the last credit", || {
+        let page: serde_json::Value =
+            serde_json::from_str(&chain.run_client(&format!("statement {payee} --json")))
+                .unwrap_or_default();
+        entries = page["entries"].as_array().cloned().unwrap_or_default();
+        entries.last().is_some_and(|entry| entry["amount"] == "300")
+    });
+    drop(chain);
+    assert_eq!(
+        entries.len(),
+        3,
+        "history that the absent processes held is lost"
+    );
+}
+
+#[test]
+fn validator_that_misses_a_plan_passes_on_its_master_blocks() {
+    let chain = approve_plan_without_history(4, &["master", "shard-0/blocks"]);
+    chain.run_command("recover apply --plan plan");
+    chain.restore_disks(&chain.list_nodes(RoleKind::Verifier)[..1]);
     chain.start_all();
     chain.assert_credits(chain.find_account(ShardId(1)), &[1, 20, 300]);
 }
