@@ -7,7 +7,8 @@
   runs again. Any other runs only after the payment that preceded it before, so once a superseded payment has taken that number, the replacement is refused.
   Blocks stay valid under the same rules, so this protects chains of every protocol version.
 - **Cost.** 32 bytes per rule in each later receipt, up to 125 KB. A refused payment must expire before a batch signs it again, which takes up to 5 minutes.
-  Beyond about 3,900 payments, the operator must wait for the rest to expire.
+  Beyond about 3,800 payments, `propose` only told the operator to wait, and `resume`, `approve` and `apply` went on. The start now lists ranges of the other payments' expiry times, which owners refuse.
+  That also refuses a new payment with such an expiry (`every_failure_is_restricted_although_the_rules_do_not_fit`).
 - **Later finds.** An independent model broke the first version twice. A replacement whose predecessor's block was lost counted as its sender's first (resends-1), so the first
   must now have the restored account's next number. That also lets a batch be resent. A proposer's fast wall clock omitted every rule (resends-3), so only the parent's time decides.
   That check first read the wrong counter for a key change, and refused its resend (latest-3; `dropped_key_change_is_resent_with_its_own_counter`).
@@ -19,3 +20,10 @@
 | Reserve each dropped sequence number for its id | Nothing tells a superseded payment from one signed after the recovery, so the sender could not pay for up to 24 hours |
 | Raise the senders' sequence numbers in the starting state | No leaf would have used the skipped numbers, so no client could prove its payment void, and a batch could never finish |
 | Start chain time a day ahead | It stays ahead, and payments with an expiry from a wall clock then expire at once |
+
+## Why a superseded payment cannot be kept void
+
+A recovery drops payment Y with sequence number n. In one run, the sender had signed X with that number before, and read `superseded`. In another, it signs X only after the recovery, as its next payment.
+Signatures are deterministic, and no block of either run holds X, so both runs have the same sources, the same start and the same bytes of X. Any rule therefore gives X one result in both.
+Refusing it in the first run means refusing each affected sender's next payment for as long as X can live, which is 24 hours: the first row above. Nor does a signing format that names the
+epoch help, since an offline signer does not know it, and every recovery would void every signed payment. Only one of X and Y executes, and Y's successors are then refused.

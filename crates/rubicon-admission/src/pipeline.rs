@@ -45,10 +45,11 @@ pub(crate) struct AdmissionPipeline<A: Application> {
 
 impl<A: Application> AdmissionPipeline<A> {
     pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
-        let starts = context.master.finality().iter_starts_after(0);
-        let rules = starts.flat_map(|approved| approved.start.iter_resend_rules());
+        let iter_starts = || context.master.finality().iter_starts_after(0);
+        let rules = iter_starts().flat_map(|approved| approved.start.iter_resend_rules());
+        let expiries = iter_starts().flat_map(|approved| approved.start.iter_refused_expiries());
         Self {
-            resend_rules: ResendRules::new(rules),
+            resend_rules: ResendRules::new(rules, expiries.collect()),
             filter: AdmissionFilter::new(context.clone()),
             context,
             mempool,

@@ -1,6 +1,6 @@
 //! Keeps a resend after a recovery from executing both a void payment and its replacement.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use rubicon_engine::ExternalSummary;
 use rubicon_shard::mempool::Rejection;
@@ -8,9 +8,14 @@ use rubicon_types::{Hash, ResendRule};
 
 use crate::refusal::{DROPPED, Refusal};
 
-/// The [`ResendRule`]s of the chain's recoveries, by shortened id.
+/// The restrictions of the chain's recoveries.
 #[derive(Default)]
-pub(crate) struct ResendRules(BTreeMap<u64, DroppedExternal>);
+pub(crate) struct ResendRules {
+    /// By shortened id.
+    externals: BTreeMap<u64, DroppedExternal>,
+    /// They cover the dropped externals that have no [`ResendRule`] for lack of space.
+    refused_expiries: Vec<RangeInclusive<u64>>,
+}
 
 #[derive(Default)]
 struct DroppedExternal {
@@ -21,7 +26,10 @@ struct DroppedExternal {
 }
 
 impl ResendRules {
-    pub fn new(rules: impl IntoIterator<Item = ResendRule>) -> Self {
+    pub fn new(
+        rules: impl IntoIterator<Item = ResendRule>,
+        refused_expiries: Vec<RangeInclusive<u64>>,
+    ) -> Self {
         let mut externals = BTreeMap::<_, DroppedExternal>::new();
         for rule in rules {
             let predecessor_id = rule.predecessor_id.map(u64::from);
@@ -30,7 +38,10 @@ impl ResendRules {
                 externals.entry(id).or_default();
             }
         }
-        Self(externals)
+        Self {
+            externals,
+            refused_expiries,
+        }
     }
 
     /// The refusal of `summary`, if a rule forbids it. `next_sequence` is its sender's in the final
@@ -41,12 +52,17 @@ impl ResendRules {
         next_sequence: u64,
         is_accepted: impl Fn(&Hash) -> bool,
     ) -> Option<Refusal> {
+        if (self.refused_expiries.iter()).any(|range| range.contains(&summary.expires_at_ms)) {
+            return Some(DROPPED);
+        }
         let short_id = ResendRule::shorten_id(&summary.id);
-        self.0.get_mut(&short_id)?.id = Some(summary.id);
-        (self.0[&short_id].predecessor_ids.iter()).find_map(|predecessor_id| match predecessor_id {
-            Some(id) if self.0[id].id.as_ref().is_some_and(&is_accepted) => None,
-            Some(_) if summary.sequence > next_sequence => Some(Rejection::SequenceGap.into()),
-            _ => Some(DROPPED),
+        self.externals.get_mut(&short_id)?.id = Some(summary.id);
+        (self.externals[&short_id].predecessor_ids.iter()).find_map(|predecessor_id| {
+            match predecessor_id {
+                Some(id) if self.externals[id].id.as_ref().is_some_and(&is_accepted) => None,
+                Some(_) if summary.sequence > next_sequence => Some(Rejection::SequenceGap.into()),
+                _ => Some(DROPPED),
+            }
         })
     }
 }
@@ -66,10 +82,13 @@ mod tests {
             id: ResendRule::shorten_id(&summary.id),
             predecessor_id: NonZeroU64::new(predecessor_id),
         };
-        let mut rules = ResendRules::new([
-            create_rule(&second, ResendRule::shorten_id(&first.id)),
-            create_rule(&failed, 0),
-        ]);
+        let mut rules = ResendRules::new(
+            [
+                create_rule(&second, ResendRule::shorten_id(&first.id)),
+                create_rule(&failed, 0),
+            ],
+            vec![5..=7],
+        );
         let gap = Some(Rejection::SequenceGap.into());
         assert_eq!(rules.check_external(&second, 0, |_| false), gap);
         assert_eq!(rules.check_external(&first, 0, |_| false), None);
@@ -77,5 +96,13 @@ mod tests {
         assert_eq!(rules.check_external(&second, 1, |_| false), Some(DROPPED));
         assert_eq!(rules.check_external(&failed, 2, |_| true), Some(DROPPED));
         assert_eq!(rules.check_external(&other, 3, |_| false), None);
+        let refusals = [4, 5, 7, 8].map(|expires_at_ms| {
+            let summary = ExternalSummary {
+                expires_at_ms,
+                ..other
+            };
+            rules.check_external(&summary, 3, |_| false)
+        });
+        assert_eq!(refusals, [None, Some(DROPPED), Some(DROPPED), None]);
     }
 }

@@ -10,8 +10,11 @@ use rubicon_master::{MAX_ANCESTOR_TIMES, MAX_OUTAGES};
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS, ShardId};
 use serde::Serialize;
 
-/// The other entries are the ancestor times, the resumptions, the nonce and the payments hash.
-const MAX_ABANDONED_BLOCKS: usize = MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - 2;
+use crate::resend_rules::MAX_REFUSED_RANGES;
+
+/// The other entries are the ancestor times, the resumptions, the refused expiries, the nonce and the payments hash.
+const MAX_ABANDONED_BLOCKS: usize =
+    MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - MAX_REFUSED_RANGES - 2;
 pub(crate) const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
 
 /// The known final history that a recovery drops.

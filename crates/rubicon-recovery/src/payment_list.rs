@@ -119,6 +119,13 @@ impl DroppedHistory {
                 path.display()
             );
         }
+        for range in start.iter_refused_expiries() {
+            ensure!(
+                list.expiries_ms.contains(range.start()) && list.expiries_ms.contains(range.end()),
+                "the plan's dropped_blocks refuses the expiries {range:?}, which {} does not list",
+                path.display()
+            );
+        }
         Ok(list.unconfirmed_lines.len())
     }
 
@@ -180,6 +187,8 @@ struct PaymentList {
     unconfirmed_lines: BTreeSet<Hash>,
     /// The shortened id of each payment.
     short_ids: BTreeSet<u64>,
+    /// The `expires_at_ms` of each payment.
+    expiries_ms: BTreeSet<u64>,
     /// The number of payments that the lines account for, by their `block`.
     payment_counts: BTreeMap<String, u64>,
 }
@@ -195,6 +204,8 @@ impl PaymentList {
             let id = line["id"].as_str().and_then(|id| id.parse().ok());
             list.short_ids
                 .extend(id.as_ref().map(ResendRule::shorten_id));
+            let expiry = line["expires_at_ms"].as_str();
+            (list.expiries_ms).extend(expiry.and_then(|text| text.parse::<u64>().ok()));
         }
         list.unconfirmed_lines = list.lines.clone();
         Ok(list)

@@ -52,8 +52,6 @@ pub struct Plan {
     pub directory: PathBuf,
     /// What the validators approve.
     pub start: EpochStart,
-    /// In a new plan with more dropped payments than its start can restrict: when the others have expired.
-    pub unrestricted_until_ms: Option<u64>,
     /// The epoch that ends.
     pub(crate) previous: Epoch,
     pub(crate) earlier_starts: Vec<ApprovedEpochStart>,
@@ -124,16 +122,12 @@ impl Plan {
         start.set_resumptions(list_resumptions(&candidate.state));
         start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
-        let unrestricted_until_ms =
-            add_resend_rules(&mut start, externals, candidate.state.time_ms);
+        add_resend_rules(&mut start, externals, candidate.state.time_ms);
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;
         }
         install_files(runtime, candidate.branch.sources, directory)?;
-        Ok(Self {
-            unrestricted_until_ms,
-            ..Self::write_start(deployment, directory, start, finality)?
-        })
+        Self::write_start(deployment, directory, start, finality)
     }
 
     /// Completes the plan in `directory` with `start`, which follows the epochs of `finality`.
@@ -184,7 +178,6 @@ impl Plan {
         Ok(Self {
             directory: directory.to_owned(),
             start,
-            unrestricted_until_ms: None,
             previous,
             earlier_starts,
             deployment: deployment.clone(),

@@ -4,10 +4,13 @@
 //! failed one is known, and may never run. A superseded one is in no block, so the dropped payments
 //! that can be its replacement may run only after the same predecessor as before.
 
-use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU64};
+use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule};
+
+/// The maximum number of expiry ranges that replace the rules which do not fit.
+pub(crate) const MAX_REFUSED_RANGES: usize = 64;
 
 /// An external of a dropped block.
 pub(crate) struct DroppedExternal {
@@ -19,18 +22,34 @@ pub(crate) struct DroppedExternal {
 }
 
 /// Adds the rules for the `externals` that have not expired at `parent_time_ms`, the earliest chain time
-/// after the recovery. If not all fit, it returns the latest expiry of those without a rule.
+/// after the recovery. If not all fit, it refuses the expiry times of the others.
 pub(crate) fn add_resend_rules(
     start: &mut EpochStart,
     externals: Vec<DroppedExternal>,
     parent_time_ms: u64,
-) -> Option<u64> {
+) {
     let mut rules = list_rules(externals);
     rules.retain(|(expires_at_ms, _)| *expires_at_ms >= parent_time_ms);
     rules.sort_by_key(|&(expires_at_ms, rule)| (Reverse(expires_at_ms), rule));
-    let capacity = MAX_DROPPED_BLOCKS - start.dropped_blocks.len();
-    start.set_resend_rules(rules.iter().take(capacity).map(|(_, rule)| *rule));
-    rules.get(capacity).map(|(expires_at_ms, _)| *expires_at_ms)
+    let capacity = MAX_DROPPED_BLOCKS - MAX_REFUSED_RANGES - start.dropped_blocks.len();
+    let (listed, excess) = rules.split_at(capacity.min(rules.len()));
+    start.set_resend_rules(listed.iter().map(|(_, rule)| *rule));
+    let times_ms = excess.iter().rev().map(|(expires_at_ms, _)| *expires_at_ms);
+    start.set_refused_expiries(cover_times(times_ms.collect()));
+}
+
+/// The ranges that contain the ascending `times_ms`, and the fewest other times.
+fn cover_times(mut times_ms: Vec<u64>) -> Vec<RangeInclusive<u64>> {
+    times_ms.dedup();
+    let mut gaps = Vec::from_iter(times_ms.windows(2));
+    gaps.sort_by_key(|pair| Reverse(pair[1] - pair[0]));
+    gaps.truncate(MAX_REFUSED_RANGES - 1);
+    gaps.sort();
+    let first_times = (times_ms.first().into_iter()).chain(gaps.iter().map(|pair| &pair[1]));
+    let last_times = gaps.iter().map(|pair| &pair[0]).chain(times_ms.last());
+    (first_times.zip(last_times))
+        .map(|(first, last)| *first..=*last)
+        .collect()
 }
 
 /// Each rule, with the expiry of its external.
@@ -67,9 +86,48 @@ fn list_rules(mut externals: Vec<DroppedExternal>) -> Vec<(u64, ResendRule)> {
 
 #[cfg(test)]
 mod tests {
-    use rubicon_types::{Address, Hash};
+    use rubicon_types::{Address, EpochConfig, Hash, StartReason};
 
     use super::*;
+
+    #[test]
+    fn every_failure_is_restricted_although_the_rules_do_not_fit() {
+        const DAY_MS: u64 = 86_400_000;
+        // Half expire within 5 s, and half a day later.
+        let summaries = Vec::from_iter((0..10_000).map(|index: u64| ExternalSummary {
+            id: Hash::of(&index.to_le_bytes()),
+            sender: Address([1; 32]),
+            sequence: index,
+            allows_gaps: false,
+            expires_at_ms: index % 2 * DAY_MS + index / 2,
+        }));
+        let externals = summaries.iter().map(|summary| DroppedExternal {
+            summary: *summary,
+            class: OutcomeClass::Failed,
+            next_sequence: 0,
+        });
+        let mut start = EpochStart {
+            previous_id: Hash::ZERO,
+            reason: StartReason::Recovery,
+            config: EpochConfig::new(1).into(),
+            parent_height: 1,
+            parent_hash: Hash::ZERO,
+            dropped_blocks: Vec::new(),
+        };
+        add_resend_rules(&mut start, externals.collect(), 0);
+        assert!(start.dropped_blocks.len() <= MAX_DROPPED_BLOCKS);
+        let rules = BTreeMap::from_iter(start.iter_resend_rules().map(|rule| (rule.id, rule)));
+        let is_refused =
+            |time_ms| (start.iter_refused_expiries()).any(|range| range.contains(&time_ms));
+        assert!(summaries.iter().all(|summary| {
+            rules.contains_key(&ResendRule::shorten_id(&summary.id))
+                || is_refused(summary.expires_at_ms)
+        }));
+        assert_eq!(
+            [5_000, DAY_MS - 1, DAY_MS + 4_999].map(is_refused),
+            [false; 3]
+        );
+    }
 
     #[test]
     fn rules_cover_every_failure_and_possible_replacement() {

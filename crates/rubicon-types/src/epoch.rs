@@ -68,7 +68,8 @@ pub struct EpochStart {
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
     /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce),
     /// [payments hash](Self::set_payments_hash), [ancestor times](Self::set_ancestor_times),
-    /// [resend rules](Self::set_resend_rules) and [resumptions](Self::set_resumptions) here.
+    /// [resend rules](Self::set_resend_rules), [refused expiries](Self::set_refused_expiries)
+    /// and [resumptions](Self::set_resumptions) here.
     pub dropped_blocks: Vec<Hash>,
 }
 

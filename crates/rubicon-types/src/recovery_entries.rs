@@ -3,7 +3,7 @@
 //! Each is 15 zero bytes, a tag and a big-endian `u128`. Release 0.5.0 takes it for the hash of a
 //! block, and finding such a block takes 2^120 attempts.
 
-use std::num::NonZeroU64;
+use std::{num::NonZeroU64, ops::RangeInclusive};
 
 use crate::{EpochStart, Hash};
 
@@ -13,6 +13,7 @@ const PAYMENTS_HASH_TAG: u8 = 1;
 const ANCESTOR_TIME_TAG: u8 = 2;
 const RESEND_RULE_TAG: u8 = 3;
 const RESUMPTION_TAG: u8 = 4;
+const REFUSED_EXPIRY_TAG: u8 = 5;
 
 /// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,6 +88,17 @@ impl EpochStart {
         let pairs =
             (rules.into_iter()).map(|rule| (rule.id, rule.predecessor_id.map_or(0, u64::from)));
         self.set_values(RESEND_RULE_TAG, pairs.map(join_halves));
+    }
+
+    /// The ranges of `expires_at_ms` in which shard owners refuse every external.
+    pub fn iter_refused_expiries(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
+        (self.iter_values(REFUSED_EXPIRY_TAG).map(split_value)).map(|(first, last)| first..=last)
+    }
+
+    /// Covers the dropped externals whose [`ResendRule`]s do not fit.
+    pub fn set_refused_expiries(&mut self, ranges: impl IntoIterator<Item = RangeInclusive<u64>>) {
+        let pairs = ranges.into_iter().map(RangeInclusive::into_inner);
+        self.set_values(REFUSED_EXPIRY_TAG, pairs.map(join_halves));
     }
 
     /// The entries of `dropped_blocks` that name blocks.

@@ -188,13 +188,20 @@ async fn propose_plan(
     .await?;
     println!();
     print_proposal(&plan);
-    if let Some(time_ms) = plan.unrestricted_until_ms {
+    print_refused_expiries(&plan);
+    Ok(plan)
+}
+
+fn print_refused_expiries(plan: &Plan) {
+    let ranges = Vec::from_iter(plan.start.iter_refused_expiries());
+    if let (Some(first), Some(last)) = (ranges.first(), ranges.last()) {
         println!(
-            "WAIT: the start cannot restrict every dropped payment. Resume the chain after {}, when the others have expired, or a resend can pay twice",
-            format_time(time_ms.saturating_add(1000))
+            "the start cannot list every dropped payment, so the chain refuses all that expire in {} ranges from {} to {}",
+            ranges.len(),
+            format_time(*first.start()),
+            format_time(*last.end())
         );
     }
-    Ok(plan)
 }
 
 async fn approve_plan(
@@ -208,6 +215,7 @@ async fn approve_plan(
         .approve(application, keys, &options, review.drop_final_blocks)
         .await?;
     print_approval(plan, &format!(", which drops {loss}"));
+    print_refused_expiries(plan);
     if unconfirmed_count > 0 {
         println!(
             "UNCONFIRMED: no source on this machine shows {unconfirmed_count} lines of dropped_payments.jsonl"
