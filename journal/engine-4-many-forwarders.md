@@ -11,6 +11,11 @@ A new owner learns them again, 128 per shard and block. The first version forgot
 
 **Rejected.** Throttling the forwarders' shards would let one hot account refuse nearly every payment of the chain.
 
-**Cost and limit.** Up to 131,072 entries, or about 13 MB, per owned shard. Still more forwarders into backlogs are not throttled, and nor are bounces.
+**Second fix.** Each owned shard had its own table, of 131,072 forwarders. A collator now has one for all its shards, with an 8-byte hash and a pointer per entry.
+It holds 7.3 million forwarders with 524,288 targets, which is more than the 5 million accounts that the chain is sized for.
 
-**Test.** `every_forwarder_into_a_backlog_is_throttled`. It now passes each master state to one `Congestion`, as an owner does.
+**Cost and limit.** Up to 170 MiB per collator, which takes 900 blocks of full edge lists in 64 shards. While the table has entries, each transfer costs a hash and a read lock.
+Some limit must remain: telling `n` forwarders from other accounts takes at least `n` bits, so bounded memory either misses forwarders or refuses payments to others.
+Missing them only lengthens their target's own backlog. Bounces are not throttled.
+
+**Tests.** `every_forwarder_into_a_backlog_is_throttled` and `any_number_of_forwarders_is_throttled`. Both pass each master state to one `ForwarderTable`, as a collator does.

@@ -16,6 +16,20 @@ It also showed (ranges-5) that a gateway sent one probe per waiting request, whi
 
 **Test.** `unlisted_ranges_do_not_delay_the_settlement_of_a_debited_payment`.
 
-**Open.** With over 128 congested accounts, the whole shard is throttled, so new payments to its other accounts are refused (`unlisted_ranges_do_not_delay_other_accounts`).
-With the default limits that many are congested only if the shard's blocks are full. Listing them in rotation would delay each throttle by up to 32 blocks, and was not built.
-That test first sent all payments from one sender, who may make one per block under its limits, so it could never have passed. A costly burst still delays others until the throttle arrives.
+## Over 128 congested accounts throttled their shard
+
+**Cause.** A header lists 128 congested accounts, and with more it could only name the whole shard.
+
+**Fix.** From protocol version 4, the header then lists 16, and has a Bloom filter of the others, which share one allowance. The filter takes the bytes of the omitted entries,
+because a master block with 256 headers must still fit in one message.
+
+**Rejected.** Listing all 4,096 takes 147 KB per header. Listing them in rotation delays each throttle by up to 32 blocks.
+
+**Cost.** With up to 1,000 congested accounts, one in 40,000 other accounts of the shard shares their allowance; with 4,096, 2.4% do. Over 128 ranges can now stay open for as long as their load lasts,
+so the shard's waiting clients keep fetching positions. Version 3 keeps its rule: its headers have no other way to name the accounts.
+
+**Tests.** `unlisted_ranges_do_not_delay_other_accounts`, `unlisted_accounts_and_their_forwarders_share_one_allowance`, `header_with_the_largest_filters_is_no_larger_than_one_with_full_lists`.
+
+## A costly burst (open)
+
+It still delays others until the throttle arrives.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
+use rubicon_master::ForwarderTable;
 use rubicon_replica::{Replicas, ShardHandle};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardId};
@@ -31,6 +32,7 @@ impl<A: Application> Admissions<A> {
     ) -> Self {
         let (admissions, mut handles) = (Self::default(), replicas.watch_handles());
         let (running, actor_runtime) = (admissions.clone(), runtime.clone());
+        let forwarders = ForwarderTable::default();
         let update_actors = move |handles: &[ShardHandle<A>]| {
             let obtain_actor = |shard: &ShardHandle<A>| {
                 (running.find_admission(shard.shard()))
@@ -41,6 +43,7 @@ impl<A: Application> Admissions<A> {
                             genesis.clone(),
                             shard.clone(),
                             master.clone(),
+                            forwarders.clone(),
                         )
                     })
             };

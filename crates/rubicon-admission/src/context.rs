@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
+use rubicon_master::ForwarderTable;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
 use rubicon_types::{BaseConfig, Genesis, Hash};
@@ -16,4 +17,6 @@ pub(crate) struct AdmissionContext<A: Application> {
     pub chain_id: Hash,
     pub shard: ShardHandle<A>,
     pub master: MasterChain,
+    /// The shards of a process share it.
+    pub forwarders: ForwarderTable,
 }

@@ -48,8 +48,20 @@ impl<A: Application> AdmissionFilter<A> {
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
         self.expiring_runs = ExpiringRuns::default();
-        let mut congestion = (self.congestion.take()).unwrap_or_else(|| Congestion::new(state));
-        congestion.apply_state(state);
+        let AdmissionContext {
+            master, forwarders, ..
+        } = &*self.context;
+        let mut congestion = Congestion::with_table(state, forwarders, |height| {
+            let block = master.get_block(height)?;
+            Some(
+                (block
+                    .block
+                    .headers
+                    .iter()
+                    .map(|certified| certified.header.clone()))
+                .collect(),
+            )
+        });
         let last_block_ms = state.shards[self.context.shard.shard().index()]
             .header
             .chain_time_ms;

@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use rubicon_api::proto::{PaymentResult, PaymentStatus};
 use rubicon_consensus::MasterChain;
 use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary};
+use rubicon_master::ForwarderTable;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, Hash};
@@ -57,6 +58,7 @@ impl<A: Application> Admission<A> {
         genesis: Arc<Genesis>,
         shard: ShardHandle<A>,
         master: MasterChain,
+        forwarders: ForwarderTable,
     ) -> Self {
         let (commands, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
         let context = Arc::new(AdmissionContext {
@@ -66,6 +68,7 @@ impl<A: Application> Admission<A> {
             genesis,
             shard,
             master,
+            forwarders,
         });
         (context.shard).spawn_task("admission", Actor::new(context.clone()).run(mailbox));
         Self {

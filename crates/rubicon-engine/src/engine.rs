@@ -50,6 +50,7 @@ pub struct Engine<E> {
     pub(crate) executor: E,
     pub(crate) epoch: u32,
     pub(crate) has_v3_rules: bool,
+    pub(crate) has_v4_rules: bool,
     pub(crate) shard: ShardId,
     pub(crate) shard_count: u8,
     pub(crate) limits: Limits,
@@ -68,6 +69,7 @@ impl<E: Executor> Engine<E> {
             executor,
             epoch: config.epoch,
             has_v3_rules: config.has_v3_rules(),
+            has_v4_rules: config.has_v4_rules(),
             shard,
             shard_count,
         }
@@ -259,6 +261,7 @@ impl<E: Executor> Engine<E> {
             reserved_range_work: limits.get_reserved_range_work(header.get_inbound_work_budget()),
             start_lt: leading.end_lt,
             externals: merged,
+            has_v4_rules: self.has_v4_rules,
         })?;
         let trailing = plan_externals(executor, limits, trailing, plan.schedule.end_lt);
         Ok(BlockPlan {

@@ -6,7 +6,7 @@ use std::{
     mem,
 };
 
-use rubicon_types::{Address, Charge, ForwardingEdge, Progress};
+use rubicon_types::{Address, AddressFilter, Charge, ForwardingEdge, Progress};
 
 use crate::{
     DECLARATION_EXCEEDED, Executor, Outbox, SlotContext,
@@ -39,7 +39,7 @@ pub(crate) struct Effects {
 #[derive(Default)]
 pub(crate) struct EdgeCounts {
     counts: BTreeMap<ForwardingEdge, u64>,
-    /// The accounts whose rule ended, and that have forwarded nothing since.
+    /// The accounts whose rule ended. Their earlier forwards are not counted.
     ended_accounts: BTreeSet<Address>,
 }
 
@@ -47,7 +47,6 @@ impl EdgeCounts {
     pub fn add_counts(&mut self, counts: &[(ForwardingEdge, u64)]) {
         for &(edge, count) in counts {
             if count > 0 {
-                self.ended_accounts.remove(&edge.from);
                 *self.counts.entry(edge).or_default() += count;
                 continue;
             }
@@ -60,16 +59,16 @@ impl EdgeCounts {
         }
     }
 
-    /// The ended rules, and then the edges that carried the most messages, heaviest first.
-    pub fn list_heaviest_edges(self) -> Vec<ForwardingEdge> {
+    /// Writes the ended rules, and the edges that carried the most messages, heaviest first.
+    pub fn write_summary(self, progress: &mut Progress) {
+        let ended_rules = AddressFilter::new(self.ended_accounts.into_iter());
+        let displaced_count = (ended_rules.byte_count()).div_ceil(size_of::<ForwardingEdge>());
         let mut edges = Vec::from_iter(self.counts);
         edges.sort_unstable_by_key(|&(edge, count)| (Reverse(count), edge));
-        (self.ended_accounts.into_iter())
-            .take(Progress::MAX_ENDED_RULES)
-            .map(|from| ForwardingEdge { from, to: from })
-            .chain(edges.into_iter().map(|(edge, _)| edge))
-            .take(Progress::MAX_LISTED)
-            .collect()
+        // One more edge makes room for the lengths of the filters.
+        edges.truncate(Progress::MAX_LISTED - displaced_count - usize::from(displaced_count > 0));
+        progress.forwarding_edges = edges.into_iter().map(|(edge, _)| edge).collect();
+        progress.filters.ended_rules = ended_rules;
     }
 }
 

@@ -9,17 +9,14 @@ use std::{
 };
 
 use rubicon_types::{
-    Address, CongestedAccount, ForwardingEdge, Header, MAX_FORWARD_HOPS, Progress, ShardId, TICK_MS,
+    Address, AddressFilter, CongestedAccount, ForwardingEdge, Header, MAX_FORWARD_HOPS, Progress,
+    ShardId, TICK_MS,
 };
 
-use crate::{MasterBlock, MasterState, ShardEntry, live_time::MAX_AGE_MS};
+use crate::{ForwarderTable, MasterBlock, MasterState, ShardEntry, live_time::MAX_AGE_MS};
 
 /// The limit on [`MasterState::congested_forwarders`]. Those nearest to a backlog are kept.
-const MAX_CONGESTED_FORWARDERS: usize = 2048;
-/// The limit on the further forwarders that one owner remembers, at about 100 bytes each.
-const MAX_UNLISTED_FORWARDERS: usize = 1 << 17;
-/// The number of master blocks between two searches for those whose backlog has drained.
-const SWEEP_INTERVAL_BLOCKS: u64 = 16;
+pub(crate) const MAX_CONGESTED_FORWARDERS: usize = 2048;
 
 /// Why a destination is congested.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,14 +56,11 @@ impl From<CongestionReason> for Congested {
 }
 
 /// The congested destinations of one master state, indexed for a check per transfer.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Congestion {
     shards: Vec<ShardCongestion>,
-    /// The targets of the forwarders that headers have named and that the state had no room for.
-    unlisted_forwarders: BTreeMap<Address, Address>,
-    /// The forwarders of the last applied state, some of which the next one may displace.
-    listed_forwarders: BTreeMap<Address, Address>,
-    swept_height: u64,
+    /// `None` if it has no entries.
+    unlisted_forwarders: Option<ForwarderTable>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -74,6 +68,20 @@ struct ShardCongestion {
     whole_shard: Option<Restriction>,
     /// An account's own backlog, and then each one on its forwarding path.
     accounts: BTreeMap<Address, Vec<Restriction>>,
+    /// The congested accounts that the header does not list, which share one allowance.
+    unlisted_accounts: Option<(AddressFilter, Restriction)>,
+}
+
+impl ShardCongestion {
+    #[inline]
+    fn list_restrictions(&self, account: &Address) -> impl Iterator<Item = &Restriction> + use<'_> {
+        let unlisted = (self.unlisted_accounts.as_ref())
+            .filter(|(filter, _)| filter.may_contain(account))
+            .map(|(_, restriction)| restriction);
+        (self.whole_shard.iter())
+            .chain(unlisted)
+            .chain(self.accounts.get(account).into_iter().flatten())
+    }
 }
 
 /// A real backlog. Transfers to an account that forwards into it count against it too.
@@ -81,6 +89,7 @@ struct ShardCongestion {
 pub(crate) enum Backlog {
     Shard(ShardId),
     Account(Address),
+    UnlistedAccounts(ShardId),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -117,46 +126,17 @@ impl Congestion {
         congestion
     }
 
-    /// Indexes the newer `state`, and remembers the forwarders into backlogs that do not fit in it.
-    pub fn apply_state(&mut self, state: &MasterState) {
-        self.shards = Self::new(state).shards;
-        let listed = &state.congested_forwarders;
-        let previous = std::mem::replace(&mut self.listed_forwarders, listed.clone());
-        if listed.len() == MAX_CONGESTED_FORWARDERS {
-            let displaced = (previous.iter().map(|(account, target)| (*account, *target)))
-                .filter(|(account, _)| !listed.contains_key(account));
-            let capacity = MAX_UNLISTED_FORWARDERS - self.unlisted_forwarders.len();
-            self.unlisted_forwarders.extend(displaced.take(capacity));
-        }
-        for entry in &state.shards {
-            remove_ended_rules(
-                &mut self.unlisted_forwarders,
-                &previous,
-                &entry.header,
-                state.config.shard_count(),
-            );
-        }
-        if self.is_empty() {
-            return self.unlisted_forwarders.clear();
-        }
-        if state.height.abs_diff(self.swept_height) >= SWEEP_INTERVAL_BLOCKS {
-            self.swept_height = state.height;
-            let is_drained =
-                |(_, target): &(&Address, &Address)| self.check_destination(target).is_ok();
-            let drained = self.unlisted_forwarders.iter().filter(is_drained);
-            for account in Vec::from_iter(drained.map(|(account, _)| *account)) {
-                self.unlisted_forwarders.remove(&account);
-            }
-        }
-        for &ForwardingEdge { from, to } in list_edges(state) {
-            self.unlisted_forwarders.remove(&from);
-            if !listed.contains_key(&from)
-                && self.unlisted_forwarders.len() < MAX_UNLISTED_FORWARDERS
-                && self.check_destination(&to).is_err()
-            {
-                self.unlisted_forwarders.insert(from, to);
-            }
-        }
+    /// Indexes `state`, and the forwarders into backlogs that do not fit in it, which `table` remembers
+    /// across states. `list_headers` returns those of a recent master block.
+    pub fn with_table(
+        state: &MasterState,
+        table: &ForwarderTable,
+        list_headers: impl Fn(u64) -> Option<Vec<Header>>,
+    ) -> Self {
+        let mut congestion = Self::new(state);
+        let has_entries = table.apply_state(state, &congestion, list_headers);
+        congestion.unlisted_forwarders = has_entries.then(|| table.clone());
+        congestion
     }
 
     /// Fails if `destination` is congested. A [`Throttle`](crate::Throttle) decides how many
@@ -179,9 +159,11 @@ impl Congestion {
 
     /// Whether no destination is congested.
     pub fn is_empty(&self) -> bool {
-        self.shards
-            .iter()
-            .all(|shard| shard.whole_shard.is_none() && shard.accounts.is_empty())
+        self.shards.iter().all(|shard| {
+            shard.whole_shard.is_none()
+                && shard.accounts.is_empty()
+                && shard.unlisted_accounts.is_none()
+        })
     }
 
     pub(crate) fn shard_count(&self) -> u8 {
@@ -193,20 +175,26 @@ impl Congestion {
         &self,
         destination: &Address,
     ) -> impl Iterator<Item = &Restriction> + use<'_> {
-        let path = iter::successors(Some(*destination), |hop| {
-            self.unlisted_forwarders.get(hop).copied()
+        let get_shard = |account: &Address| &self.shards[account.shard(self.shard_count()).index()];
+        let path = iter::successors(Some(*destination), move |hop| {
+            let table = self.unlisted_forwarders.as_ref()?;
+            // The restrictions of a forwarder in the master state include those of its path.
+            let is_listed = (get_shard(hop).accounts.get(hop).into_iter().flatten())
+                .any(|restriction| restriction.reason == CongestionReason::ForwardsIntoBacklog);
+            (!is_listed).then(|| table.find_target(hop))?
         });
         path.take(1 + usize::from(MAX_FORWARD_HOPS))
-            .flat_map(|hop| {
-                let shard = &self.shards[hop.shard(self.shard_count()).index()];
-                (shard.whole_shard.iter()).chain(shard.accounts.get(&hop).into_iter().flatten())
-            })
+            .flat_map(move |hop| get_shard(&hop).list_restrictions(&hop))
     }
 
     /// The restriction that `backlog` itself causes, unless it has drained.
     pub(crate) fn find_restriction(&self, backlog: &Backlog) -> Option<&Restriction> {
         match backlog {
             Backlog::Shard(shard) => self.shards[shard.index()].whole_shard.as_ref(),
+            Backlog::UnlistedAccounts(shard) => {
+                (self.shards[shard.index()].unlisted_accounts.as_ref())
+                    .map(|(_, restriction)| restriction)
+            }
             Backlog::Account(account) => (self.list_restrictions(account))
                 .find(|restriction| restriction.backlog == *backlog),
         }
@@ -263,46 +251,28 @@ impl Congestion {
                 .iter()
                 .map(restrict_account)
                 .collect();
+            let filter = &progress.filters.unlisted_accounts;
+            let restriction = Restriction {
+                reason: CongestionReason::AccountBacklog,
+                backlog: Backlog::UnlistedAccounts(*shard),
+                admit_count: progress.filters.unlisted_admit_count,
+            };
             ShardCongestion {
                 whole_shard,
                 accounts,
+                unlisted_accounts: (!filter.is_empty()).then(|| (filter.clone(), restriction)),
             }
         };
         Self {
             shards: state.shards.iter().map(index_shard).collect(),
-            unlisted_forwarders: BTreeMap::new(),
-            listed_forwarders: BTreeMap::new(),
-            swept_height: 0,
+            unlisted_forwarders: None,
         }
     }
 }
 
-/// The edges in the shards' last headers, without their ended rules.
-fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
-    (state.shards.iter())
-        .flat_map(|entry| &entry.header.progress.forwarding_edges)
-        .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
-}
-
-/// If `header` may have omitted some ended rules, and any that it lists was in `edges` or
-/// `other_edges`, all edges from its shard must be learned again.
-fn remove_ended_rules(
-    edges: &mut BTreeMap<Address, Address>,
-    other_edges: &BTreeMap<Address, Address>,
-    header: &Header,
-    shard_count: u8,
-) {
-    let (mut ended_count, mut known_count) = (0, 0);
-    for ForwardingEdge { from, to } in &header.progress.forwarding_edges {
-        if from == to {
-            ended_count += 1;
-            known_count +=
-                usize::from(edges.remove(from).is_some() || other_edges.contains_key(from));
-        }
-    }
-    if ended_count >= Progress::MAX_ENDED_RULES && known_count > 0 {
-        edges.retain(|from, _| from.shard(shard_count) != header.shard);
-    }
+/// The edges in the shards' last headers.
+pub(crate) fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
+    (state.shards.iter()).flat_map(|entry| &entry.header.progress.forwarding_edges)
 }
 
 /// Searches breadth-first from the backlogs, along the headers' edges and those already in `state`.
@@ -317,14 +287,15 @@ pub(crate) fn find_congested_forwarders(
         return forwarders;
     }
     let mut edges = state.congested_forwarders.clone();
-    if state.config.has_v4_rules() {
-        for certified in &block.headers {
-            remove_ended_rules(
-                &mut edges,
-                &BTreeMap::new(),
-                &certified.header,
-                state.config.shard_count(),
-            );
+    for Header {
+        shard, progress, ..
+    } in block.headers.iter().map(|certified| &certified.header)
+    {
+        let ended_rules = &progress.filters.ended_rules;
+        if !ended_rules.is_empty() {
+            edges.retain(|from, _| {
+                from.shard(state.config.shard_count()) != *shard || !ended_rules.may_contain(from)
+            });
         }
     }
     edges.extend(list_edges(state).map(|edge| (edge.from, edge.to)));

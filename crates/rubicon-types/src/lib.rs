@@ -6,6 +6,7 @@
 pub mod absence;
 mod account_state;
 mod address;
+mod address_filter;
 mod approval;
 mod base_config;
 pub mod batch_hash;
@@ -42,6 +43,7 @@ pub mod varint;
 pub use absence::AbsenceProof;
 pub use account_state::AccountState;
 pub use address::{Address, AddressError};
+pub use address_filter::{AddressDigest, AddressFilter};
 pub use approval::{Approval, compute_quorum};
 pub use base_config::BaseConfig;
 pub use block_size::SizeBounds;
@@ -71,7 +73,8 @@ pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,
 };
 pub use position::{
-    CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, QueueKey,
+    CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, ProgressFilters,
+    QueueKey,
 };
 pub use recovery_entries::ResendRule;
 pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};

@@ -1,9 +1,11 @@
 //! How far a shard has processed its inbound queue.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, Hash, ShardId};
+use crate::{Address, AddressFilter, Hash, ShardId};
 
 /// A message's index in its destination shard's totally ordered inbound queue.
 #[derive(
@@ -127,10 +129,27 @@ pub struct CongestedAccount {
     pub admit_count: u32,
 }
 
-/// The bounded summary of a position that a header publishes, for settlement and back-pressure.
+/// The sets of accounts that can be too large for a header's lists. They are empty before protocol version 4.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
+pub struct ProgressFilters {
+    /// The congested accounts that [`Progress::congested_accounts`] omits.
+    pub unlisted_accounts: AddressFilter,
+    /// The [`CongestedAccount::admit_count`] of all those together.
+    pub unlisted_admit_count: u32,
+    /// The accounts that closed, or removed or redirected their forwarding rule, in the block.
+    pub ended_rules: AddressFilter,
+}
+
+impl ProgressFilters {
+    fn is_default(&self) -> bool {
+        *self == Self::default()
+    }
+}
+
+/// The bounded summary of a position that a header publishes, for settlement and back-pressure.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Progress {
     /// Every message below this key has been executed, except those in `oldest_ranges`. It is
     /// `read_to`, or the lowest `from` of the open ranges that are not listed.
@@ -148,16 +167,74 @@ pub struct Progress {
     pub shard_admit_count: u32,
     /// Accounts to which new payments are limited, at most [`Self::MAX_LISTED`], ascending.
     pub congested_accounts: Vec<CongestedAccount>,
-    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`]. From protocol version 4,
-    /// an account whose rule has ended comes first, with an edge to itself.
+    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`].
     pub forwarding_edges: Vec<ForwardingEdge>,
+    /// Each filter takes its bytes from one of the lists, so the largest header stays the same.
+    #[serde(default, skip_serializing_if = "ProgressFilters::is_default")]
+    pub filters: ProgressFilters,
+}
+
+/// The bits of the byte that is a boolean before protocol version 4.
+const IS_SHARD_CONGESTED: u8 = 1;
+const HAS_FILTERS: u8 = 2;
+
+impl BorshSerialize for Progress {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let has_filters = !self.filters.is_default();
+        let flags = (u8::from(self.is_shard_congested) * IS_SHARD_CONGESTED)
+            | (u8::from(has_filters) * HAS_FILTERS);
+        let fields = (
+            self.executed_to,
+            &self.oldest_ranges,
+            self.open_range_count,
+            self.backlog_count,
+            flags,
+            self.shard_admit_count,
+            &self.congested_accounts,
+            &self.forwarding_edges,
+        );
+        borsh::to_writer(&mut *writer, &fields)?;
+        match has_filters {
+            true => borsh::to_writer(writer, &self.filters),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for Progress {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut progress = Self::default();
+        let flags: u8;
+        (
+            progress.executed_to,
+            progress.oldest_ranges,
+            progress.open_range_count,
+            progress.backlog_count,
+            flags,
+            progress.shard_admit_count,
+            progress.congested_accounts,
+            progress.forwarding_edges,
+        ) = BorshDeserialize::deserialize_reader(reader)?;
+        progress.is_shard_congested = flags & IS_SHARD_CONGESTED != 0;
+        if flags & HAS_FILTERS != 0 {
+            progress.filters = ProgressFilters::deserialize_reader(reader)?;
+        }
+        let expected = u8::from(!progress.filters.is_default()) * HAS_FILTERS;
+        if flags & !IS_SHARD_CONGESTED != expected {
+            let message =
+                format!("the flags of progress are {flags}; expected {expected}, or 1 more");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(progress)
+    }
 }
 
 impl Progress {
     /// The maximum length of each list.
     pub const MAX_LISTED: usize = 128;
-    /// The most ended rules in `forwarding_edges`. With this many, there may be more.
-    pub const MAX_ENDED_RULES: usize = 64;
+    /// The length of `congested_accounts` if more than [`Self::MAX_LISTED`] accounts are congested,
+    /// from protocol version 4. The filter of the others fits in the bytes of the omitted entries.
+    pub const MAX_LISTED_WITH_FILTER: usize = 16;
 
     /// Whether the message to `account` at `key` has certainly been executed. A false answer can
     /// be late, but only while more than [`Self::MAX_LISTED`] ranges are open.

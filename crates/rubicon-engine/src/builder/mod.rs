@@ -218,6 +218,7 @@ impl<E: Executor> Engine<E> {
             reserved_range_work: self.limits.get_reserved_range_work(inputs.work_budget),
             start_lt: block.header.end_lt,
             externals,
+            has_v4_rules: self.has_v4_rules,
         })?;
 
         let unused_work =

@@ -198,7 +198,7 @@ impl<E: Executor> OpenBlock<E> {
         header.externals_hash = self.externals_hasher.finish();
         header.outcomes_root = self.outcomes_hasher.finish();
         header.groups_hash = Schedule::finish_groups_hash(self.groups_hasher, header.end_lt);
-        header.progress.forwarding_edges = self.edge_counts.list_heaviest_edges();
+        self.edge_counts.write_summary(&mut header.progress);
         header.bounce_count = results.bounces.as_slice().len() as u32;
         header.bounces_root = results.bounces.root();
         (header.state_root, header.account_count) = (update.state_root, update.account_count);

@@ -43,6 +43,8 @@ pub(crate) struct PlanInputs<'a, E: Executor> {
     pub start_lt: u64,
     /// Externals that follow the internal messages in their senders' slots. Only version 1 has any.
     pub externals: &'a [E::External],
+    /// Whether the header can name any number of congested accounts.
+    pub has_v4_rules: bool,
 }
 
 /// A block's internal messages, and the position after them.

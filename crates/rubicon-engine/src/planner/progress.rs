@@ -2,7 +2,9 @@
 
 use std::cmp::Reverse;
 
-use rubicon_types::{CongestedAccount, ProcessingPosition, Progress};
+use rubicon_types::{
+    AddressFilter, CongestedAccount, ProcessingPosition, Progress, ProgressFilters,
+};
 
 use super::{
     Planner,
@@ -50,14 +52,16 @@ impl<E: Executor> Planner<'_, E> {
             .map(|range| range.pending_count)
             .sum();
         let backlog_count = pending_count + unread.count;
-        let (congested_accounts, has_unlisted_accounts) = self.list_congested_accounts();
+        let (congested_accounts, unlisted_filters) = self.list_congested_accounts();
         let was_congested = self.inputs.parent.progress.is_shard_congested;
         let internal_count = self.buffers.internals.len() as u64;
-        // Listing cannot throttle more than MAX_LISTED accounts, so their backlog is the shard's.
-        let has_many_ranges = was_congested && position.open_ranges.len() > Progress::MAX_LISTED;
+        // Without a filter, the backlog of more than MAX_LISTED accounts is the shard's.
+        let has_many_ranges = !self.inputs.has_v4_rules
+            && (unlisted_filters.is_some()
+                || (was_congested && position.open_ranges.len() > Progress::MAX_LISTED));
         let shard_admit_count = if unread.is_truncated {
             Some(0)
-        } else if has_unlisted_accounts || has_many_ranges {
+        } else if has_many_ranges {
             Some(compute_admit_count(internal_count, backlog_count))
         } else {
             is_congested(was_congested, reading.passed_count, unread.count)
@@ -72,17 +76,22 @@ impl<E: Executor> Planner<'_, E> {
             shard_admit_count: shard_admit_count.unwrap_or(0),
             congested_accounts,
             forwarding_edges: Vec::new(),
+            filters: unlisted_filters
+                .filter(|_| self.inputs.has_v4_rules)
+                .unwrap_or_default(),
         }
     }
 
-    /// The congested accounts with the largest backlogs, and whether there are more.
-    fn list_congested_accounts(&self) -> (Vec<CongestedAccount>, bool) {
-        let listed_before = &self.inputs.parent.progress.congested_accounts;
+    /// The congested accounts with the largest backlogs, and the filter of any others.
+    fn list_congested_accounts(&self) -> (Vec<CongestedAccount>, Option<ProgressFilters>) {
+        let parent = &self.inputs.parent.progress;
         let mut candidates = Vec::new();
         for &(range, buffer) in &self.ranges {
-            let was_congested = listed_before
+            let was_congested = parent
+                .congested_accounts
                 .binary_search_by_key(&range.account, |entry| entry.account)
-                .is_ok();
+                .is_ok()
+                || parent.filters.unlisted_accounts.may_contain(&range.account);
             let drain_count = self.buffers[buffer].internal_count.into();
             if is_congested(was_congested, drain_count, range.pending_count) {
                 candidates.push((Reverse(range.pending_count), range.account, drain_count));
@@ -93,12 +102,25 @@ impl<E: Executor> Planner<'_, E> {
             account,
             admit_count: compute_admit_count(drain_count, pending_count),
         };
-        let mut listed: Vec<_> = candidates
-            .iter()
-            .take(Progress::MAX_LISTED)
-            .map(describe)
-            .collect();
+        let listed_count = match candidates.len() {
+            count @ ..=Progress::MAX_LISTED => count,
+            _ if self.inputs.has_v4_rules => Progress::MAX_LISTED_WITH_FILTER,
+            _ => Progress::MAX_LISTED,
+        };
+        let (listed, unlisted) = candidates.split_at(listed_count);
+        let mut listed = Vec::from_iter(listed.iter().map(describe));
         listed.sort_unstable_by_key(|entry| entry.account);
-        (listed, candidates.len() > Progress::MAX_LISTED)
+        let filters = (!unlisted.is_empty()).then(|| ProgressFilters {
+            unlisted_accounts: AddressFilter::new(unlisted.iter().map(|(_, account, _)| *account)),
+            unlisted_admit_count: compute_admit_count(
+                unlisted.iter().map(|(.., drain_count)| drain_count).sum(),
+                unlisted
+                    .iter()
+                    .map(|(pending_count, ..)| pending_count.0)
+                    .sum(),
+            ),
+            ..ProgressFilters::default()
+        });
+        (listed, filters)
     }
 }

@@ -2,7 +2,7 @@
 
 use rubicon_engine::{BlockInputs, BuildError};
 use rubicon_ledger::Action;
-use rubicon_types::{ForwardingEdge, Limits, Progress, QueueKey};
+use rubicon_types::{AddressFilter, ForwardingEdge, Limits, Progress, QueueKey, decode, encode};
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address};
 
@@ -278,16 +278,51 @@ fn header_lists_ended_forwarding_rules_from_version_4() {
         chain.submit(2, forward(5, 10_000));
         chain.submit(4, Action::Close);
         chain.submit(6, forward(3, 5_000));
-        let mut expected = Vec::from_iter(expected.into_iter().map(get_address));
-        expected.sort_unstable();
-        let expected = expected
-            .into_iter()
-            .map(|from| ForwardingEdge { from, to: from });
-        assert_eq!(
-            chain.run_tick()[0].header.progress.forwarding_edges,
-            Vec::from_iter(expected)
-        );
+        let progress = &chain.run_tick()[0].header.progress;
+        assert_eq!(progress.forwarding_edges, []);
+        let expected = AddressFilter::new(expected.into_iter().map(get_address));
+        assert_eq!(progress.filters.ended_rules, expected);
     }
+}
+
+#[test]
+fn header_with_the_largest_filters_is_no_larger_than_one_with_full_lists() {
+    let limits = Limits {
+        account_quota_work: 1,
+        max_account_work: 1,
+        ..Limits::default()
+    };
+    let mut chain = Chain::new(1, 2_400, EXECUTOR, &limits);
+    chain.set_epoch(3);
+    let forward = |share_basis_points| Action::SetForwarding {
+        target: get_address(0),
+        share_basis_points,
+    };
+    (1..2_400).for_each(|account| chain.submit(account, forward(10_000)));
+    (1..1_200).for_each(|account| chain.submit_transfers(0, account, 4));
+    chain.run_tick();
+    (1_200..2_400).for_each(|account| chain.submit(account, forward(0)));
+    let header = &chain.run_tick()[0].header;
+    let (progress, filters) = (&header.progress, &header.progress.filters);
+    assert!(!progress.is_shard_congested && !progress.forwarding_edges.is_empty());
+    assert_eq!(
+        filters.unlisted_accounts.byte_count(),
+        AddressFilter::MAX_BYTES
+    );
+    assert_eq!(filters.ended_rules.byte_count(), AddressFilter::MAX_BYTES);
+    assert!((1..1_200).map(get_address).all(|account| {
+        filters.unlisted_accounts.may_contain(&account)
+            || (progress.congested_accounts.iter()).any(|entry| entry.account == account)
+    }));
+    assert!((1_200..2_400).all(|account| filters.ended_rules.may_contain(&get_address(account))));
+    let full_lists = Progress {
+        congested_accounts: vec![progress.congested_accounts[0]; Progress::MAX_LISTED],
+        forwarding_edges: vec![progress.forwarding_edges[0]; Progress::MAX_LISTED],
+        filters: Default::default(),
+        ..progress.clone()
+    };
+    assert!(encode(progress).len() <= encode(&full_lists).len());
+    assert_eq!(decode(&encode(header)).as_ref(), Ok(header));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 use proptest::prelude::*;
-use rubicon_master::{Congestion, CongestionReason, Throttle};
+use rubicon_master::{Congestion, CongestionReason, ForwarderTable, Throttle};
 use rubicon_types::{
-    Address, CongestedAccount, ForwardingEdge, Hash, MAX_FORWARD_HOPS, Progress, TICK_MS,
+    Address, AddressFilter, CongestedAccount, ForwardingEdge, Hash, MAX_FORWARD_HOPS, Progress,
+    TICK_MS,
 };
 
 use crate::fixture::Chain;
@@ -211,11 +212,17 @@ fn every_forwarder_into_a_backlog_is_throttled() {
     check_forwarders_are_throttled(2_560);
 }
 
-pub fn check_forwarders_are_throttled(forwarder_count: usize) {
+#[test]
+fn any_number_of_forwarders_is_throttled() {
+    check_forwarders_are_throttled(134_400);
+}
+
+fn check_forwarders_are_throttled(forwarder_count: usize) {
     let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
     let target = create_address(0);
     let forwarders = Vec::from_iter((1..=forwarder_count).map(create_address));
     let mut chain = Chain::start(1);
+    let table = ForwarderTable::default();
     let mut congestion = Congestion::new(&chain.state);
     for accounts in forwarders.chunks(Progress::MAX_LISTED) {
         chain.run_ticks(1, |_, header| {
@@ -229,7 +236,7 @@ pub fn check_forwarders_are_throttled(forwarder_count: usize) {
             header.progress.forwarding_edges.extend(edges);
             true
         });
-        congestion.apply_state(&chain.state);
+        congestion = Congestion::with_table(&chain.state, &table, |_| None);
     }
     let is_admitted = |account: &&Address| congestion.check_destination(account).is_ok();
     let admitted_count = forwarders.iter().filter(is_admitted).count();
@@ -243,24 +250,95 @@ pub fn check_forwarders_are_throttled(forwarder_count: usize) {
         Ok(())
     );
     chain.run_ticks(1, |_, _| true);
-    congestion.apply_state(&chain.state);
+    congestion = Congestion::with_table(&chain.state, &table, |_| None);
     assert_eq!(congestion.check_destination(&forwarders[0]), Ok(()));
 }
 
 #[test]
-fn ended_rule_lifts_the_throttle_of_its_account_or_of_its_whole_shard() {
-    let mut chain = Chain::start(2);
-    let list_throttled =
-        |chain: &Chain| [1, 2, 4].map(|account| get_reason(chain, account).is_some());
-    publish_progress(&mut chain, &[0], 0, &[(1, 0), (2, 0), (4, 0)]);
-    publish_progress(&mut chain, &[0], 0, &[(2, 2)]);
-    assert_eq!(list_throttled(&chain), [true, false, true]);
-    let accounts = (10..).step_by(2).take(Progress::MAX_ENDED_RULES);
-    let ended_rules = Vec::from_iter(accounts.map(|account| (account, account)));
-    // Rules that never forwarded into the backlog say nothing about those that do.
-    publish_progress(&mut chain, &[0], 0, &ended_rules);
-    assert_eq!(list_throttled(&chain), [true, false, true]);
-    publish_progress(&mut chain, &[0], 0, &[(10, 0)]);
-    publish_progress(&mut chain, &[0], 0, &ended_rules);
-    assert_eq!(list_throttled(&chain), [true, false, false]);
+fn ended_rules_lift_the_throttles_of_their_accounts_only() {
+    let create_address = |index: usize| Address(Hash::of(&index.to_le_bytes()).0);
+    let (target, forwarders) = (
+        create_address(0),
+        Vec::from_iter((1..=2_560).map(create_address)),
+    );
+    let (mut chain, table) = (Chain::start(1), ForwarderTable::default());
+    let run_tick = |chain: &mut Chain, accounts: &[Address], ended_accounts: &[Address]| {
+        chain.run_ticks(1, |_, header| {
+            let progress = &mut header.progress;
+            progress.congested_accounts.push(CongestedAccount {
+                account: target,
+                admit_count: 400,
+            });
+            (progress.forwarding_edges).extend(
+                accounts
+                    .iter()
+                    .map(|&from| ForwardingEdge { from, to: target }),
+            );
+            progress.filters.ended_rules = AddressFilter::new(ended_accounts.iter().copied());
+            true
+        });
+    };
+    for accounts in forwarders.chunks(Progress::MAX_LISTED) {
+        run_tick(&mut chain, accounts, &[]);
+        Congestion::with_table(&chain.state, &table, |_| None);
+    }
+    let congestion = Congestion::with_table(&chain.state, &table, |_| None);
+    // A forwarder that is in the state and in the table is charged once.
+    for account in [forwarders.iter().min(), forwarders.iter().max()] {
+        let mut throttle = Throttle::default();
+        let is_admitted = |_: &u32| {
+            throttle
+                .admit_payment(&congestion, account.copied(), 0)
+                .is_ok()
+        };
+        assert_eq!((0..400).filter(is_admitted).count(), 100);
+    }
+
+    // The owner skips the state whose header has the ended rules.
+    run_tick(&mut chain, &[], &forwarders[..500]);
+    run_tick(&mut chain, &[], &[]);
+    let get_block = |height| {
+        let block = chain.blocks.iter().find(|block| block.height == height)?;
+        Some(Vec::from_iter(
+            block
+                .headers
+                .iter()
+                .map(|certified| certified.header.clone()),
+        ))
+    };
+    let congestion = Congestion::with_table(&chain.state, &table, get_block);
+    let is_throttled = |account: &Address| congestion.check_destination(account).is_err();
+    assert!(!forwarders[..500].iter().any(is_throttled));
+    assert!(forwarders[500..].iter().all(is_throttled));
+
+    // Without that block, it learns the forwarders beyond those of the state again.
+    run_tick(&mut chain, &[], &forwarders[500..1_000]);
+    run_tick(&mut chain, &[], &[]);
+    let congestion = Congestion::with_table(&chain.state, &table, |_| None);
+    assert!(
+        (forwarders[..1_000].iter()).all(|account| congestion.check_destination(account).is_ok())
+    );
+}
+
+#[test]
+fn unlisted_accounts_and_their_forwarders_share_one_allowance() {
+    let mut chain = Chain::start(1);
+    chain.run_ticks(1, |_, header| {
+        let progress = &mut header.progress;
+        progress.filters.unlisted_accounts =
+            AddressFilter::new([1, 2].map(create_address).into_iter());
+        progress.filters.unlisted_admit_count = 100;
+        let [from, to] = [3, 1].map(create_address);
+        progress.forwarding_edges.push(ForwardingEdge { from, to });
+        true
+    });
+    assert_eq!(get_reason(&chain, 4), None);
+    let (congestion, mut throttle) = (Congestion::new(&chain.state), Throttle::default());
+    let is_admitted = |now_ms: &u64| {
+        let account = create_address(1 + (now_ms % 3) as u8);
+        throttle
+            .admit_payment(&congestion, [account], *now_ms)
+            .is_ok()
+    };
+    assert_eq!((0..10 * TICK_MS).filter(is_admitted).count(), 10 * 100 + 25);
 }

@@ -17,10 +17,3 @@ fn fork_before_the_listed_outages_fails_verification() {
         "an abandoned block verifies as final"
     );
 }
-
-/// engine-4: an owner remembers 131,072 forwarders beyond the 2,048 of the master state.
-#[test]
-#[should_panic(expected = "forwarders into the backlog are not throttled")]
-fn any_number_of_forwarders_is_throttled() {
-    crate::congestion::check_forwarders_are_throttled(134_400);
-}

@@ -24,7 +24,7 @@ pub fn create_slow_account_parameters() -> ChainParameters {
 }
 
 /// Pays 150 accounts of `DESTINATION` from each of 40 senders, so that one block debits them all.
-pub fn submit_hot_payments(cluster: &Cluster) -> Vec<PaymentIndex> {
+fn submit_hot_payments(cluster: &Cluster) -> Vec<PaymentIndex> {
     let recipients = Vec::from_iter((1..=150).map(|index| Recipient {
         address: cluster.chain.get_address(DESTINATION, index),
         amount: 1,
@@ -126,6 +126,32 @@ pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
         assert!(
             is_lifted,
             "an account without a forwarding rule is still throttled after 20 s"
+        );
+    });
+}
+
+#[test]
+fn unlisted_ranges_do_not_delay_other_accounts() {
+    let parameters = ChainParameters {
+        accounts_per_shard: 160,
+        ..create_slow_account_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        submit_hot_payments(cluster);
+        let has_unlisted_range = || {
+            get_header(cluster, DESTINATION).progress.open_range_count as usize
+                > Progress::MAX_LISTED
+        };
+        cluster
+            .wait_until("over 128 ranges are open", 5_000, has_unlisted_range)
+            .await;
+        let payment =
+            cluster.submit_payment(SOURCE, &[cluster.chain.get_address(DESTINATION, 0)], 1);
+        let is_settled = || cluster.clients.get_answer(payment) == Some(PaymentStatus::Settled);
+        assert!(
+            poll_until(cluster, 10_000, is_settled).await,
+            "a payment to an account without a backlog has not settled after 10 s"
         );
     });
 }
