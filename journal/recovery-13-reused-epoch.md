@@ -20,3 +20,6 @@
   The same holds for a restored quorum that never ran `recover`.
 - **Cost.** A few KB per file. Release 0.5.0 refuses the field, so a version 3 chain has it only after a recovery. A reader whose checkpoint is from the lost run now reports a fork.
 - **Test.** `applying_one_plan_twice_invalidates_dropped_receipts`.
+
+A second `apply` also gave a validator that had lost its disk a complete store, with which it could vote twice. The deployment directory now records each store, and a second one stays incomplete
+(`plan_that_is_applied_again_leaves_a_wiped_validator_incomplete`).

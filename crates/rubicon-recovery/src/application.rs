@@ -1,10 +1,10 @@
 //! Giving each stopped process a new store with an approved plan's data.
 
-use std::sync::Arc;
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use rubicon_consensus::ClockRecord;
-use rubicon_deploy::NodeConfig;
+use rubicon_deploy::{NodeConfig, files};
 use rubicon_engine::Application;
 use rubicon_master::MasterState;
 use rubicon_runtime::Runtime;
@@ -13,7 +13,7 @@ use rubicon_types::{ApprovedEpochStart, Membership, ShardSet};
 
 use crate::{
     Plan, Sources,
-    approval::record_applied_starts,
+    approval::{APPROVALS_DIRECTORY, record_applied_starts},
     assembly::Assembly,
     plan::create_store,
     sources::{DataDirectory, check_stopped, list_local_replicas, list_retired_directories},
@@ -55,10 +55,17 @@ impl Plan {
                 replacement
                     .await
                     .with_context(|| format!("cannot apply the plan to {}", config.name))?;
+                files::write_json(&self.get_applied_store_path(&config.name), &self.start.hash())?;
                 names.push(config.name);
             }
         }
         Ok(names)
+    }
+
+    /// The record that the process `name` has received a store for the new epoch.
+    fn get_applied_store_path(&self, name: &str) -> PathBuf {
+        let file_name = format!("applied-{}-{name}.json", self.start.hash());
+        (self.deployment.directory.join(APPROVALS_DIRECTORY)).join(file_name)
     }
 
     /// Whether the process may have voted in the new epoch. That takes the epoch's parent block.
@@ -118,7 +125,10 @@ impl Plan {
         if let Some(record) = clock_record {
             record.append_to(&store);
         }
-        store.mark_complete().await?;
+        // The process has lost the plan's store since an earlier run, and with it perhaps some votes.
+        if !self.get_applied_store_path(&config.name).exists() {
+            store.mark_complete().await?;
+        }
         rubicon_consensus::append_epoch_starts(&store, starts, self.start.config.epoch);
         Ok(store.close().await?)
     }

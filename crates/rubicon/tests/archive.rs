@@ -5,7 +5,7 @@ mod common;
 use std::{
     env, fs,
     io::Write,
-    net::{TcpListener, TcpStream},
+    net::TcpStream,
     path::Path,
     sync::Arc,
     thread,
@@ -14,21 +14,12 @@ use std::{
 
 use common::{TIMEOUT, create_command, parse_json, run_command};
 use rubicon_archive::{Archive, ArchiveReader};
-use rubicon_deploy::{Deployment, NodeConfig, Supervisor, SupervisorOptions};
+use rubicon_deploy::{Deployment, NodeConfig, PortReservations, Supervisor, SupervisorOptions};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_types::{Address, NodeId};
 use tempfile::TempDir;
 
 const PORTS_PER_HOST: u16 = 16;
-
-/// The first of the consecutive free ports of two hosts.
-fn find_free_ports() -> u16 {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = std::iter::repeat_with(|| rand::random_range(16_200..16_900));
-    candidates
-        .find(|first| (*first..first + 2 * PORTS_PER_HOST).all(is_free))
-        .unwrap()
-}
 
 fn wait_until(description: &str, mut is_satisfied: impl FnMut() -> bool) {
     let deadline = Instant::now() + TIMEOUT;
@@ -109,7 +100,8 @@ async fn read_archived_balance(
 /// archive and from a rebuilt indexer, while clients use up the exports.
 /// `archive_table` starts the host list.
 fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
-    let first_port = find_free_ports();
+    // Otherwise another test can take the port of a stopped process.
+    let (first_port, _ports) = PortReservations::reserve_range(2 * PORTS_PER_HOST).unwrap();
     let hosts = format!(
         "{archive_table}
         [[host]]\nname = 'a'\naddress = '127.0.0.1'\nfirst_port = {first_port}\ndisk_budget_mib = 1\ncores = 2

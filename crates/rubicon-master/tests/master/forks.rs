@@ -1,6 +1,6 @@
 //! Detecting final blocks that are not on one chain.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::sync::Arc;
 
 use proptest::prelude::*;
 use rubicon_master::{
@@ -43,15 +43,22 @@ pub fn create_fork(gap_ms: u64) -> [Vec<ProvenBlock>; 2] {
 
 /// Starts an epoch after `parent` that lists no dropped block.
 pub fn recover_chain(verifier: &FinalityVerifier, parent: &ProvenBlock) {
-    start_recovery(verifier, parent, BTreeSet::new());
+    start_recovery(verifier, parent, |_| ());
 }
 
 /// Starts an epoch after the last of `kept`, with the times that `rubicon recover` selects from them.
+/// In protocol version 3 a start has nothing else.
 pub fn recover_with_times(verifier: &FinalityVerifier, kept: &[ProvenBlock]) {
     let ancestors = Vec::from_iter(kept.iter().rev().map(|block| block.summary.clone()));
     let parent = kept.last().unwrap();
     let outages = &parent.state.as_ref().unwrap().outages;
-    start_recovery(verifier, parent, outages.select_ancestor_times(&ancestors));
+    start_recovery(verifier, parent, |start| start.set_ancestor_times(outages.select_ancestor_times(&ancestors)));
+}
+
+/// Starts an epoch after `parent`, with the resumptions that protocol version 4 adds.
+pub fn recover_with_resumptions(verifier: &FinalityVerifier, parent: &ProvenBlock) {
+    let outages = &parent.state.as_ref().unwrap().outages;
+    start_recovery(verifier, parent, |start| start.set_resumptions(outages.iter_resumptions()));
 }
 
 #[test]
@@ -86,7 +93,7 @@ fn unlisted_abandoned_block_fails_verification() {
 fn fork_during_an_outage_below_the_known_ancestors_fails_verification() {
     let ([original, abandoned], verifier) = (create_fork(45_000), create_verifier());
     let kept = extend_chain(&original, &[200_000, 600]);
-    recover_with_times(&verifier, &kept[40..]);
+    recover_with_resumptions(&verifier, &kept[41]);
     assert!(kept.iter().all(|block| block.is_valid(&verifier)));
     assert!(
         !abandoned[30].is_valid(&verifier),
@@ -97,7 +104,7 @@ fn fork_during_an_outage_below_the_known_ancestors_fails_verification() {
 #[test]
 fn concurrent_fork_between_the_listed_times_fails_verification() {
     let ([abandoned, kept], verifier) = (create_fork(3_000), create_verifier());
-    recover_with_times(&verifier, &kept[99..]);
+    recover_with_resumptions(&verifier, &kept[99]);
     let [kept_result, abandoned_result] = [&kept[30], &abandoned[30]]
         .map(|block| verifier.verify_proof(&block.summary, &block.finality));
     assert_eq!(kept_result, Ok(()));
@@ -107,7 +114,7 @@ fn concurrent_fork_between_the_listed_times_fails_verification() {
     );
 }
 
-fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, times: BTreeSet<(u64, u64)>) {
+fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, edit_start: impl FnOnce(&mut EpochStart)) {
     let mut start = EpochStart {
         previous_id: verifier.latest_epoch().id,
         reason: StartReason::Recovery,
@@ -116,12 +123,7 @@ fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, times: BTre
         parent_hash: parent.summary.hash(),
         dropped_blocks: Vec::new(),
     };
-    if let Some(state) =
-        (parent.state.as_ref()).filter(|state| !times.is_empty() && state.config.has_v4_rules())
-    {
-        start.set_resumptions(state.outages.iter_resumptions());
-    }
-    start.set_ancestor_times(times);
+    edit_start(&mut start);
     let approvals = vec![start.approve(0, &create_validator_key(0))];
     (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
 }

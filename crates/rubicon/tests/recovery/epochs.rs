@@ -76,6 +76,19 @@ fn applying_one_plan_twice_invalidates_dropped_receipts() {
 }
 
 #[test]
+fn plan_that_is_applied_again_leaves_a_wiped_validator_incomplete() {
+    let (chain, ..) = start_chain(37);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover resume");
+    let marker_path = chain.get_path("nodes/verifier-0-0/data/incomplete");
+    chain.run_command("recover apply --plan recovery-2");
+    assert!(!marker_path.exists());
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Verifier));
+    chain.run_command("recover apply --plan recovery-2");
+    assert!(marker_path.exists());
+}
+
+#[test]
 fn recovery_follows_an_applied_start_that_no_disk_or_archive_holds() {
     let chain = Chain::start(ChainSpec::for_test_chain(11, 2, 1));
     archive_payment(&chain, 1);
