@@ -36,7 +36,7 @@ pub use archiver::{Archiver, OpeningStateLoader};
 pub use backup::RestoreReport;
 pub use config::{ArchiveConfig, S3Config};
 pub use error::{ArchiveError, Result};
-pub use history::History;
+pub use history::{History, OtherRecovery};
 pub use master_blocks::ArchivedMasterBlock;
 pub use reader::ArchiveReader;
 pub use rubicon_consensus::Witness;

@@ -73,7 +73,8 @@ impl Client {
     }
 
     fn create_history_request<T: Clone>(&self, message: &T) -> tonic::Request<T> {
-        rubicon_api::create_history_request(message.clone(), self.get_restart_epoch())
+        let epoch = self.verifier().finality().latest_restart_epoch();
+        rubicon_api::create_history_request(message.clone(), epoch)
     }
 
     fn list_account_indexers(&self, address: &[u8]) -> Result<Vec<Arc<Server>>, ClientError> {

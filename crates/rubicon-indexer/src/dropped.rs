@@ -9,6 +9,7 @@ use std::{
 };
 
 use rubicon_api::AtomicFile;
+use rubicon_archive::OtherRecovery;
 use rubicon_types::{Header, SourceBlock, StartReason};
 use serde_json::json;
 
@@ -76,6 +77,28 @@ pub(crate) async fn save_dropped_payments(
         (database.run_job(move |reader| reader.append_payments(&path, &headers))).await?;
     }
     Ok(())
+}
+
+/// Like [`save_dropped_payments`], for a `recovery` whose blocks this process cannot verify.
+pub(crate) async fn save_replaced_payments(
+    database: &Arc<Database>,
+    recovery: &OtherRecovery,
+    data_directory: &Path,
+) -> Result<()> {
+    let (epoch, verifier) = (recovery.first_epoch, recovery.verifier.clone());
+    let path = get_directory(data_directory).join(format!("epoch-{epoch}.{EXTENSION}"));
+    let save = move |reader: &mut Reader<'_>| {
+        let (mut headers, mut height) = (Vec::new(), u64::MAX);
+        while let Some(block) = reader.find_master_block(height)?
+            && (block.proven.summary.epoch >= epoch || verifier.is_dropped(&block.proven.summary))
+        {
+            height = block.proven.summary.height;
+            headers.extend(block.headers.into_iter().rev());
+        }
+        headers.reverse();
+        reader.append_payments(&path, &headers)
+    };
+    database.run_job(save).await
 }
 
 impl Reader<'_> {

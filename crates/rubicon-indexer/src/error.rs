@@ -36,6 +36,9 @@ pub enum IndexerError {
     /// A final block does not follow from its parent and its inbound queue.
     #[error("cannot index a final block: {0}")]
     InvalidBlock(String),
+    /// The chain lacks an epoch start that this process has verified. The caller must start it again.
+    #[error("another recovery has replaced a known epoch")]
+    EpochReplaced,
     /// A request is invalid or has no answer here.
     #[error(transparent)]
     Request(#[from] ClientError),

@@ -52,6 +52,14 @@ impl ForkGuard {
         })
     }
 
+    /// Deletes the stored evidence, if there is any.
+    pub fn delete_evidence(&self) -> Result<()> {
+        match fs::remove_file(self.data_directory.join(EVIDENCE_FILE)) {
+            Err(error) if error.kind() != ErrorKind::NotFound => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
     fn lock_detector(&self) -> MutexGuard<'_, ForkDetector> {
         self.detector.lock().unwrap_or_else(PoisonError::into_inner)
     }

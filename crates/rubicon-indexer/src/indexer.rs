@@ -13,6 +13,7 @@ use std::{
 
 use futures::{FutureExt, future::FusedFuture};
 use rubicon_archive::OpeningStateLoader;
+use rubicon_ledger::PaymentsApplication;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardSet};
 use tokio::{sync::watch, task::spawn_blocking};
@@ -21,7 +22,7 @@ use crate::{
     History, IndexerError,
     balances::{maintain_anchors, write_opening_anchors},
     database::Database,
-    dropped::{count_dropped_files, save_dropped_payments},
+    dropped::{count_dropped_files, save_dropped_payments, save_replaced_payments},
     error::Result,
     follower::{Exit, follow_chain},
     fork::ForkGuard,
@@ -35,6 +36,8 @@ use crate::{
 
 /// How often a halted indexer looks for a recovery.
 const RECOVERY_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// How often it checks whether the archive still has a replaced epoch start.
+const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -130,6 +133,41 @@ impl Indexer {
         &self,
         shutdown: impl Future<Output = ()>,
     ) -> Result<(), IndexerError> {
+        tokio::select! {
+            result = self.index_chain(shutdown) => result,
+            Err(error) = self.prepare_other_recovery() => Err(error),
+        }
+    }
+
+    /// Waits for a recovery that conflicts with a known epoch start. A verifier forgets no epoch, so
+    /// it then leaves an empty index for the next run, and fails with [`IndexerError::EpochReplaced`].
+    async fn prepare_other_recovery(&self) -> Result<Infallible> {
+        let IndexerState {
+            config,
+            history,
+            forks,
+            ..
+        } = &*self.0;
+        let get_tip_time_ms = || self.get_database().get_tip().get_time_ms();
+        let recovery = history.wait_for_other_recovery(get_tip_time_ms).await;
+        let epoch = recovery.first_epoch;
+        tracing::error!(epoch, "another recovery has replaced a known epoch");
+        let database = self.get_database();
+        ignore_damage(save_replaced_payments(&database, &recovery, &config.data_directory).await)?;
+        // The next run would read the replaced start from the archive.
+        while let Err(error) = history
+            .check_archived_starts(PaymentsApplication, &recovery)
+            .await
+        {
+            tracing::error!(epoch, %error, "cannot follow the recovery with this archive");
+            tokio::time::sleep(ARCHIVE_CHECK_INTERVAL).await;
+        }
+        forks.delete_evidence()?;
+        config.create_generation("another recovery has replaced its epoch")?;
+        Err(IndexerError::EpochReplaced)
+    }
+
+    async fn index_chain(&self, shutdown: impl Future<Output = ()>) -> Result<()> {
         let IndexerState {
             config,
             history,
@@ -211,17 +249,10 @@ impl Indexer {
     }
 
     async fn save_dropped_payments(&self, database: &Arc<Database>) -> Result<()> {
-        match save_dropped_payments(database, &self.0.history, &self.0.config.data_directory).await
-        {
-            Err(IndexerError::Damaged(reason)) => {
-                tracing::error!(
-                    reason,
-                    "cannot read the payments that a recovery has undone"
-                );
-                Ok(())
-            }
-            result => result,
-        }
+        let IndexerState {
+            config, history, ..
+        } = &*self.0;
+        ignore_damage(save_dropped_payments(database, history, &config.data_directory).await)
     }
 
     async fn start_rebuild(&self, reason: String) -> Result<()> {
@@ -232,6 +263,18 @@ impl Indexer {
             .send_replace(Arc::new(spawn_blocking(replace).await??));
         Ok(())
     }
+}
+
+/// A damaged index must still be replaced, although its dropped payments cannot be saved.
+fn ignore_damage(result: Result<()>) -> Result<()> {
+    if let Err(IndexerError::Damaged(reason)) = &result {
+        tracing::error!(
+            reason,
+            "cannot read the payments that a recovery has undone"
+        );
+        return Ok(());
+    }
+    result
 }
 
 impl IndexerConfig {
@@ -292,11 +335,16 @@ impl IndexerConfig {
     }
 
     fn replace_database(&self, history: &History, reason: &str) -> Result<Database> {
+        self.create_generation(reason)?;
+        self.open_database(history)
+    }
+
+    /// Creates the empty directory that the next [`Self::open_database`] uses.
+    fn create_generation(&self, reason: &str) -> Result<()> {
         tracing::error!(reason, "rebuilding the index from the archive");
         metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
         let directory = self.get_database_directory(self.delete_old_generations()? + 1);
         fs::create_dir(&directory)?;
-        rubicon_api::sync_parent_directory(&directory)?;
-        self.open_database(history)
+        Ok(rubicon_api::sync_parent_directory(&directory)?)
     }
 }

@@ -84,8 +84,7 @@ impl Indexer {
     }
 
     fn check_restart_epoch<T>(&self, request: &Request<T>) -> Result<(), Status> {
-        let epoch = self.0.history.verifier().latest_restart_epoch().number();
-        rubicon_api::check_restart_epoch(request, epoch)
+        rubicon_api::check_restart_epoch(request, self.0.history.verifier().iter_restart_epochs())
     }
 
     async fn read_page(&self, request: proto::GetStatementRequest) -> Result<proto::StatementPage> {

@@ -151,6 +151,11 @@ impl FinalityVerifier {
         self.find_node(number).map(|node| &node.epoch)
     }
 
+    /// Whether the epoch of `start` is known with another start.
+    pub fn has_other_start(&self, start: &EpochStart) -> bool {
+        (self.get_epoch(start.config.epoch)).is_some_and(|epoch| epoch.id != start.hash())
+    }
+
     /// The known epochs, oldest first.
     pub fn iter_epochs(&self) -> impl Iterator<Item = &Epoch> {
         self.iter_nodes().map(|node| &node.epoch)

@@ -141,7 +141,8 @@ impl ForkEvidence {
         other: ProvenBlock,
         starts: &[ApprovedEpochStart],
     ) -> Option<Self> {
-        let index = (starts.iter()).position(|approved| is_other_start(verifier, approved))?;
+        let index =
+            (starts.iter()).position(|approved| verifier.has_other_start(&approved.start))?;
         let finality = encode(&(OTHER_STARTS_FORMAT, &starts[index..], other.finality));
         let conflicting = ProvenBlock::new(other.summary, FinalityProof(finality));
         Some(Self { known, conflicting })
@@ -202,7 +203,7 @@ impl ForkEvidence {
             // An approved plan may have been abandoned, so only a final block shows a second branch.
             let summary = &self.conflicting.summary;
             return (starts.first()).is_some_and(|first| {
-                is_other_start(verifier, first) && summary.epoch >= first.start.config.epoch
+                verifier.has_other_start(&first.start) && summary.epoch >= first.start.config.epoch
             }) && !self.is_resolved(verifier)
                 && is_signed(&self.known)
                 && (verifier.create_branch(&starts))
@@ -231,12 +232,6 @@ impl ForkEvidence {
             .iter()
             .any(|block| verifier.is_abandoned(&block.summary) || block.may_be_off_chain(verifier))
     }
-}
-
-/// Whether `verifier` knows another start of the epoch of `approved`.
-fn is_other_start(verifier: &FinalityVerifier, approved: &ApprovedEpochStart) -> bool {
-    (verifier.get_epoch(approved.start.config.epoch))
-        .is_some_and(|epoch| epoch.id != approved.start.hash())
 }
 
 /// Compares each final block with those seen before. After a conflict it refuses every block,

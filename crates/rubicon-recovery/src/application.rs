@@ -55,7 +55,10 @@ impl Plan {
                 replacement
                     .await
                     .with_context(|| format!("cannot apply the plan to {}", config.name))?;
-                files::write_json(&self.get_applied_store_path(&config.name), &self.start.hash())?;
+                files::write_json(
+                    &self.get_applied_store_path(&config.name),
+                    &self.start.hash(),
+                )?;
                 names.push(config.name);
             }
         }

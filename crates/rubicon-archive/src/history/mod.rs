@@ -4,6 +4,7 @@
 //! archive always finds it. A block is *lost* only if it was pruned while the topology had no
 //! archiver, or if every copy was destroyed.
 
+mod other_recovery;
 mod peers;
 mod states;
 
@@ -37,6 +38,7 @@ use crate::{
     remote::RemoteArchive,
     storage::Backend,
 };
+pub use other_recovery::OtherRecovery;
 use peers::{MAX_REQUEST_TIMEOUT, Peers, REQUEST_TIMEOUT, ReplicaSet};
 
 /// The pause after a failed archive operation.

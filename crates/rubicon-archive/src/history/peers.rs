@@ -231,7 +231,7 @@ impl Peers {
         None
     }
 
-    async fn exchange_messages<T: BorshDeserialize>(
+    pub async fn exchange_messages<T: BorshDeserialize>(
         &self,
         peer: NodeId,
         request: &HistoryRequest,

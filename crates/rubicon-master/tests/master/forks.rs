@@ -52,13 +52,17 @@ pub fn recover_with_times(verifier: &FinalityVerifier, kept: &[ProvenBlock]) {
     let ancestors = Vec::from_iter(kept.iter().rev().map(|block| block.summary.clone()));
     let parent = kept.last().unwrap();
     let outages = &parent.state.as_ref().unwrap().outages;
-    start_recovery(verifier, parent, |start| start.set_ancestor_times(outages.select_ancestor_times(&ancestors)));
+    start_recovery(verifier, parent, |start| {
+        start.set_ancestor_times(outages.select_ancestor_times(&ancestors))
+    });
 }
 
 /// Starts an epoch after `parent`, with the resumptions that protocol version 4 adds.
 pub fn recover_with_resumptions(verifier: &FinalityVerifier, parent: &ProvenBlock) {
     let outages = &parent.state.as_ref().unwrap().outages;
-    start_recovery(verifier, parent, |start| start.set_resumptions(outages.iter_resumptions()));
+    start_recovery(verifier, parent, |start| {
+        start.set_resumptions(outages.iter_resumptions())
+    });
 }
 
 #[test]
@@ -114,7 +118,11 @@ fn concurrent_fork_between_the_listed_times_fails_verification() {
     );
 }
 
-fn start_recovery(verifier: &FinalityVerifier, parent: &ProvenBlock, edit_start: impl FnOnce(&mut EpochStart)) {
+fn start_recovery(
+    verifier: &FinalityVerifier,
+    parent: &ProvenBlock,
+    edit_start: impl FnOnce(&mut EpochStart),
+) {
     let mut start = EpochStart {
         previous_id: verifier.latest_epoch().id,
         reason: StartReason::Recovery,

@@ -2,7 +2,9 @@
 
 use rubicon_master::MAX_OUTAGES;
 
-use crate::forks::{create_fork, create_verifier, extend_chain, recover_with_resumptions, recover_with_times};
+use crate::forks::{
+    create_fork, create_verifier, extend_chain, recover_with_resumptions, recover_with_times,
+};
 
 /// suspected-4: a fork that ran at the same time can fit between the times of a version 3 start.
 #[test]

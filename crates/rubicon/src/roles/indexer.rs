@@ -4,10 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rubicon_archive::{Archive, ArchiveConfig, Archiver, History};
-use rubicon_indexer::{Indexer, IndexerConfig};
+use rubicon_indexer::{Indexer, IndexerConfig, IndexerError};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_network::Network;
-use rubicon_node::{NodeSetup, Service};
+use rubicon_node::{EpochEnded, NodeSetup, Service};
 use rubicon_runtime::Runtime;
 use rubicon_types::Role;
 use tokio::sync::oneshot;
@@ -82,7 +82,10 @@ pub fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let runtime = runtime.clone();
     let task = async move {
         tokio::select! {
-            result = indexer.follow_chain(async { stopped.await.unwrap_or(()) }) => Ok(result?),
+            result = indexer.follow_chain(async { stopped.await.unwrap_or(()) }) => match result {
+                Err(IndexerError::EpochReplaced) => Err(EpochEnded.into()),
+                result => Ok(result?),
+            },
             never = indexer.correct_clock(&runtime) => match never {},
             Err(error) = api_task => Err(error),
         }

@@ -1,6 +1,6 @@
 //! Recoveries of a chain that has started another epoch since its backup.
 
-use std::{fs, process::Command};
+use std::{fs, path::Path, process::Command};
 
 use rubicon_deploy::{ChainSpec, RoleKind};
 use rubicon_types::ShardId;
@@ -14,6 +14,17 @@ use crate::{
     loss::archive_payment,
 };
 
+/// Stops `chain`, and runs a shell script with the directories `$CHAIN` and `$BACKUP`.
+fn run_script(chain: &Chain, backup_directory: &Path, script: &str) {
+    chain.supervisor().stop_all().unwrap();
+    let mut command = Command::new("sh");
+    command
+        .args(["-c", script])
+        .env("BACKUP", backup_directory)
+        .env("CHAIN", chain.get_path(""));
+    assert!(command.status().unwrap().success());
+}
+
 /// Runs `commands_before_backup`, and then `recovery_command` twice from one backup. `receipt.json` is
 /// that of a payment between the two, and `second.json` is the checkpoint after them.
 fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Chain {
@@ -23,21 +34,16 @@ fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Cha
         chain.run_command(command);
     }
     let backup = tempfile::tempdir().unwrap();
-    let run_script = |script| {
-        chain.supervisor().stop_all().unwrap();
-        let mut command = Command::new("sh");
-        command
-            .args(["-c", script])
-            .env("BACKUP", backup.path())
-            .env("CHAIN", chain.get_path(""));
-        assert!(command.status().unwrap().success());
-    };
-    run_script(r#"cp -a "$CHAIN"/* "$BACKUP""#);
+    run_script(&chain, backup.path(), r#"cp -a "$CHAIN"/* "$BACKUP""#);
     chain.run_command(recovery_command);
     chain.start_all();
     let receipt = chain.fetch_receipt(&chain.settle_payment(payer, payee, 5000));
 
-    run_script(r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#);
+    run_script(
+        &chain,
+        backup.path(),
+        r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#,
+    );
     chain.run_command(recovery_command);
     chain.start_all();
     chain.assert_credits(payee, &[1]);
@@ -86,6 +92,31 @@ fn plan_that_is_applied_again_leaves_a_wiped_validator_incomplete() {
     chain.wipe_disks(&chain.list_nodes(RoleKind::Verifier));
     chain.run_command("recover apply --plan recovery-2");
     assert!(marker_path.exists());
+}
+
+#[test]
+fn surviving_indexer_follows_a_second_recovery_from_one_backup() {
+    let (chain, payer, payee) = start_chain(38);
+    let backup = tempfile::tempdir().unwrap();
+    run_script(&chain, backup.path(), r#"cp -a "$CHAIN"/* "$BACKUP""#);
+    chain.run_command("recover resume");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 700);
+    chain.assert_credits(payee, &[1, 700]);
+
+    let indexer_path = "nodes/indexer-0/data";
+    let script = format!(
+        r#"rm -r "$BACKUP"/{indexer_path} && mv "$CHAIN"/{indexer_path} "$BACKUP"/{indexer_path} &&
+        rm -r "${{CHAIN:?}}"/* && cp -a "$BACKUP"/* "$CHAIN""#
+    );
+    run_script(&chain, backup.path(), &script);
+    chain.run_command("recover resume --no-indexer");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 5);
+    chain.assert_credits(payee, &[1, 5]);
+    let path = chain.get_path(indexer_path).join("dropped/epoch-2.jsonl");
+    let line = parse_json(&fs::read_to_string(path).unwrap());
+    assert_eq!(line["transfers"][0]["amount"], "700");
 }
 
 #[test]
