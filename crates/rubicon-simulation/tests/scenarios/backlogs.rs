@@ -12,6 +12,29 @@ use crate::{
 };
 
 #[test]
+fn backlog_of_a_long_outage_is_not_refused() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let nodes = cluster.chain.list_nodes();
+        cluster.inject_fault(&nodes, Fault::PowerLoss, 35_000).await;
+        for id in nodes {
+            wait_until_ready(cluster, id, 10_000).await;
+        }
+        let load = Load {
+            ordinary_percent: 60,
+            backlog_ms: 35_000,
+            duration_ms: 55 * TICK_MS,
+            ..Load::default()
+        };
+        let refusal_count = run_load(cluster, load).await.refusals.len();
+        assert!(
+            refusal_count == 0,
+            "{refusal_count} payments were refused after an outage of 35 s"
+        );
+    });
+}
+
+#[test]
 fn backlog_at_half_of_the_capacity_survives_a_power_loss() {
     run_scenario(1, create_parameters(100), async |cluster| {
         cluster.wait_for_blocks(4, 10_000).await;

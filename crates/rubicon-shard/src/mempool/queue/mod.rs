@@ -17,7 +17,7 @@ use std::{
 
 use derive_where::derive_where;
 use foldhash::HashMap;
-use rubicon_types::MonotonicMs;
+use rubicon_types::{MonotonicMs, TICK_MS};
 
 use self::schedule::{Schedule, Turn, TurnMeter, get_client};
 use super::candidate::{Batching, Candidate, Chunk, ConnectionId, SessionId, SubmissionId};
@@ -28,7 +28,7 @@ const BURST_TIMEOUT_MS: u64 = 7_000;
 /// How long the externals of a connection may wait once it has exceeded [`BURST_TIMEOUT_MS`].
 const OVERLOAD_TIMEOUT_MS: u64 = 1_000;
 /// After an outage of several shards, all clients' backlogs arrive together and share the cores. For
-/// this long, only memory limits the queue.
+/// this long, and then while it shrinks, only memory limits the queue.
 const OUTAGE_BACKLOG_TIMEOUT_MS: u64 = 30_000;
 /// A queue that is longer than this many ticks of its best drain would exceed [`BURST_TIMEOUT_MS`].
 const MAX_BURST_TICKS: usize = 12;
@@ -245,8 +245,10 @@ pub(super) struct Queue<X> {
     schedule: Schedule,
     totals: Totals,
     max_bytes: usize,
-    /// The end of [`OUTAGE_BACKLOG_TIMEOUT_MS`].
+    /// The end of [`OUTAGE_BACKLOG_TIMEOUT_MS`], or of its last extension.
     backlog_until_ms: MonotonicMs,
+    /// The queue's length [`BURST_TIMEOUT_MS`] before that.
+    backlog_count: u64,
 }
 
 impl<X> Queue<X> {
@@ -376,8 +378,21 @@ impl<X> Queue<X> {
         largest.iter().max().map(|(_, id)| *id)
     }
 
+    /// Extends the wait of an outage's backlog while it shrinks, which it does not under an overload.
+    fn extend_backlog_timeout(&mut self, now_ms: MonotonicMs) {
+        let count = self.totals.size.count;
+        if now_ms + BURST_TIMEOUT_MS <= self.backlog_until_ms {
+            self.backlog_count = count;
+        } else if now_ms + TICK_MS >= self.backlog_until_ms
+            && count < std::mem::take(&mut self.backlog_count)
+        {
+            (self.backlog_until_ms, self.backlog_count) = (now_ms + BURST_TIMEOUT_MS, count);
+        }
+    }
+
     /// Removes and returns the externals that have waited too long.
     pub fn shed_overdue(&mut self, now_ms: MonotonicMs) -> Vec<SubmissionId> {
+        self.extend_backlog_timeout(now_ms);
         let mut shed = Vec::new();
         let queued = self
             .connections
@@ -386,7 +401,7 @@ impl<X> Queue<X> {
         for id in Vec::from_iter(queued.map(|(id, _)| *id)) {
             let timeout_ms = match now_ms < self.connections[&id].overloading_until_ms {
                 true => OVERLOAD_TIMEOUT_MS,
-                false if now_ms < self.backlog_until_ms => OUTAGE_BACKLOG_TIMEOUT_MS,
+                false if now_ms < self.backlog_until_ms => continue,
                 false => BURST_TIMEOUT_MS,
             };
             self.shed_chunks(id, now_ms, &mut shed, |first| {

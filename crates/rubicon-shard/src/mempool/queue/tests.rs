@@ -261,3 +261,22 @@ fn external_that_does_not_fit_leaves_the_space_to_smaller_ones() {
     let batch = queue.take_batch(1024, allowance, MonotonicMs::ZERO);
     assert_eq!((batch.len(), list_indexes(&batch, 1)), (1, vec![0]));
 }
+
+#[test]
+fn backlog_of_an_outage_waits_only_while_it_shrinks() {
+    let mut queue = create_queue();
+    queue.expect_backlog(MonotonicMs::ZERO);
+    queue.push_chunk(1, create_chunk(1, 0..1000, 1), MonotonicMs::ZERO);
+    let sheds_externals = |time_ms: &u64| {
+        let now_ms = MonotonicMs::from_origin(*time_ms);
+        if *time_ms < 60_000 {
+            queue.take_batch(1, allow_work(1), now_ms);
+        }
+        !queue.shed_overdue(now_ms).is_empty()
+    };
+    let shed_time_ms = (0..100_000).step_by(200).find(sheds_externals).unwrap();
+    assert!(
+        (60_000..=60_000 + 2 * BURST_TIMEOUT_MS).contains(&shed_time_ms),
+        "{shed_time_ms}"
+    );
+}

@@ -1,12 +1,11 @@
 //! Loads within the capacity that are refused or delayed.
 
-use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::{Limits, TICK_MS};
 
 use crate::{
     SOURCE,
     capacity::{Load, create_parameters, run_load},
-    sync::wait_until_ready,
 };
 
 /// known-16: unrelated payments wait behind a flood in their connection's queue. The bound is that
@@ -84,31 +83,6 @@ fn long_flood_into_one_shard_gets_no_other_payment_refused() {
         assert!(
             refusal_count == 0,
             "{refusal_count} unrelated payments were refused during a flood into one shard"
-        );
-    });
-}
-
-/// known-17: 30 s after an outage, an owner again sheds what has waited for over 7 s.
-#[test]
-#[should_panic(expected = "payments were refused after an outage of 35 s")]
-fn backlog_of_a_long_outage_is_not_refused() {
-    run_scenario(1, create_parameters(100), async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        let nodes = cluster.chain.list_nodes();
-        cluster.inject_fault(&nodes, Fault::PowerLoss, 35_000).await;
-        for id in nodes {
-            wait_until_ready(cluster, id, 10_000).await;
-        }
-        let load = Load {
-            ordinary_percent: 60,
-            backlog_ms: 35_000,
-            duration_ms: 55 * TICK_MS,
-            ..Load::default()
-        };
-        let refusal_count = run_load(cluster, load).await.refusals.len();
-        assert!(
-            refusal_count == 0,
-            "{refusal_count} payments were refused after an outage of 35 s"
         );
     });
 }
