@@ -16,6 +16,10 @@ It holds 7.3 million forwarders with 524,288 targets, which is more than the 5 m
 
 **Cost and limit.** Up to 170 MiB per collator, which takes 900 blocks of full edge lists in 64 shards. While the table has entries, each transfer costs a hash and a read lock.
 Some limit must remain: telling `n` forwarders from other accounts takes at least `n` bits, so bounded memory either misses forwarders or refuses payments to others.
-Missing them only lengthens their target's own backlog. Bounces are not throttled.
+Missing them only lengthens their target's own backlog.
 
-**Tests.** `every_forwarder_into_a_backlog_is_throttled` and `any_number_of_forwarders_is_throttled`. Both pass each master state to one `ForwarderTable`, as a collator does.
+**Bounces.** A sender that paid many closed accounts built a backlog of its own, which nothing limited. From protocol version 4, a header has an edge from an account to itself if most of its
+messages were such bounces. While it is also congested, its transfers count against its own allowance. Throttling every congested sender would have refused a busy merchant's payouts.
+Such a sender's payments to open accounts are throttled too. Version 3 keeps the bug.
+
+**Tests.** `bounces_into_a_backlog_throttle_their_sender`, whose form for version 3 fails; `every_forwarder_into_a_backlog_is_throttled` and `any_number_of_forwarders_is_throttled`. Both pass each master state to one `ForwarderTable`, as a collator does.

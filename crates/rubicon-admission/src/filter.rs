@@ -3,13 +3,13 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use rubicon_api::proto::Reason;
-use rubicon_engine::{Application, ExternalOf};
+use rubicon_engine::{Application, Executor, ExternalOf};
 use rubicon_master::{Congestion, MasterState, Throttle};
 use rubicon_shard::{
     Now,
     mempool::{Candidate, Coverage, Mempool},
 };
-use rubicon_types::TICK_MS;
+use rubicon_types::{Address, TICK_MS};
 
 use crate::{
     check::Check,
@@ -21,6 +21,16 @@ use crate::{
 /// After an outage of its own, a shard refuses nothing as stalled for this long, because the other
 /// shards are probably resuming too. An outage is half of this time without a block.
 const RESUME_GRACE_MS: u64 = 8 * TICK_MS;
+
+fn list_destinations<A: Application>(
+    congestion: &Congestion,
+    external: &ExternalOf<A>,
+) -> impl Iterator<Item = Address> {
+    congestion.add_bounces(
+        A::Executor::get_sender(external),
+        A::list_destinations(external),
+    )
+}
 
 pub(crate) struct AdmissionFilter<A: Application> {
     context: Arc<AdmissionContext<A>>,
@@ -97,7 +107,7 @@ impl<A: Application> AdmissionFilter<A> {
                     .or_insert_with(|| self.throttle.clone())
                     .admit_payment(
                         congestion,
-                        A::list_destinations(&candidate.external),
+                        list_destinations::<A>(congestion, &candidate.external),
                         now.chain_ms,
                     )
                     .map_err(Refusal::from),
@@ -156,7 +166,7 @@ impl<A: Application> AdmissionFilter<A> {
         let Some(congestion) = &self.congestion else {
             return Ok(());
         };
-        let mut destinations = A::list_destinations(external);
+        let mut destinations = list_destinations::<A>(congestion, external);
         let verdict = match get_coverage() {
             None | Some(Coverage::None) => Ok(()),
             Some(Coverage::Full) => self

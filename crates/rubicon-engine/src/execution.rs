@@ -168,6 +168,13 @@ impl<E: Executor> Execution<'_, E> {
             if !effects.outbox.forwarded_offsets.is_empty() {
                 effects.count_edges(*address);
             }
+            if 2 * context.bounce_count > slot.steps.len() as u64 {
+                let edge = ForwardingEdge {
+                    from: *address,
+                    to: *address,
+                };
+                effects.edge_counts.push((edge, context.bounce_count));
+            }
         }
         effects
     }

@@ -147,6 +147,7 @@ pub struct SlotContext<'a, A> {
     pub(crate) charge: Charge,
     /// Whether the running message has called [`Self::end_forwarding`].
     pub(crate) has_ended_forwarding: bool,
+    pub(crate) bounce_count: u64,
 }
 
 impl<'a, A: AccountState> SlotContext<'a, A> {
@@ -163,6 +164,7 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
             remaining_work: Some(0),
             charge: Charge::default(),
             has_ended_forwarding: false,
+            bounce_count: 0,
         }
     }
 
@@ -235,6 +237,12 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     /// the back-pressure on that stops applying to it. It changes the header.
     pub fn end_forwarding(&mut self) {
         self.has_ended_forwarding = true;
+    }
+
+    /// Reports that the running message returns one that an external of this account emitted. While
+    /// most of a congested account's messages do, its externals are throttled. It changes the header.
+    pub fn record_bounce(&mut self) {
+        self.bounce_count += 1;
     }
 
     /// Records in the running external's leaf that it used the `count` sequence numbers that end

@@ -474,6 +474,10 @@ impl Executor for Payments {
             outbox.send(transfer.sender, &bounce.encode());
             return Outcome::Bounced.into();
         }
+        if transfer.kind == TransferKind::Bounce && transfer.hops == 0 && self.protocol_version >= 4
+        {
+            slot.record_bounce();
+        }
         let account = slot.get_or_create_account();
         self.run_rounds(account, payload);
         self.accept_transfer(account, address, transfer, outbox)

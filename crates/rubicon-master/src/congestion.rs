@@ -70,6 +70,8 @@ struct ShardCongestion {
     accounts: BTreeMap<Address, Vec<Restriction>>,
     /// The congested accounts that the header does not list, which share one allowance.
     unlisted_accounts: Option<(AddressFilter, Restriction)>,
+    /// The accounts whose messages in the last block were mostly bounces of their own payments.
+    bounced_senders: BTreeSet<Address>,
 }
 
 impl ShardCongestion {
@@ -147,6 +149,22 @@ impl Congestion {
             Some(restriction) => Err(restriction.reason.into()),
             None => Ok(()),
         }
+    }
+
+    /// The accounts that a payment of `sender` to `destinations` adds messages to. While the sender's
+    /// own backlog consists of bounces, each transfer is expected to bounce too.
+    #[inline]
+    pub fn add_bounces(
+        &self,
+        sender: Address,
+        destinations: impl Iterator<Item = Address>,
+    ) -> impl Iterator<Item = Address> {
+        let shard = &self.shards[sender.shard(self.shard_count()).index()];
+        let is_own_backlog =
+            |restriction: &Restriction| restriction.reason == CongestionReason::AccountBacklog;
+        let bounce = (shard.bounced_senders.get(&sender).copied())
+            .filter(|sender| shard.list_restrictions(sender).any(is_own_backlog));
+        destinations.flat_map(move |destination| iter::once(destination).chain(bounce))
     }
 
     /// Lifts every restriction for [`CongestionReason::ShardStalled`].
@@ -257,7 +275,10 @@ impl Congestion {
                 backlog: Backlog::UnlistedAccounts(*shard),
                 admit_count: progress.filters.unlisted_admit_count,
             };
+            let bounce_edges = (progress.forwarding_edges.iter())
+                .filter(|edge| edge.from == edge.to && state.config.has_v4_rules());
             ShardCongestion {
+                bounced_senders: bounce_edges.map(|edge| edge.from).collect(),
                 whole_shard,
                 accounts,
                 unlisted_accounts: (!filter.is_empty()).then(|| (filter.clone(), restriction)),
@@ -270,9 +291,11 @@ impl Congestion {
     }
 }
 
-/// The edges in the shards' last headers.
+/// The edges in the shards' last headers, without those that stand for bounces.
 pub(crate) fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
-    (state.shards.iter()).flat_map(|entry| &entry.header.progress.forwarding_edges)
+    (state.shards.iter())
+        .flat_map(|entry| &entry.header.progress.forwarding_edges)
+        .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
 }
 
 /// Searches breadth-first from the backlogs, along the headers' edges and those already in `state`.

@@ -95,7 +95,7 @@ pub(crate) fn update_shard_gauges(node: &Node<impl Application>, now_ms: u64) {
             ("rubicon_open_ranges", f64::from(progress.open_range_count)),
             (
                 "rubicon_congested_accounts",
-                progress.congested_accounts.len() as f64,
+                progress.count_congested_accounts() as f64,
             ),
             (
                 "rubicon_missing_slice_source_shard",

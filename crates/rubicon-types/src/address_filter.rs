@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Address, Hash};
 
 /// One in 40,000 other addresses then matches, until the filter has reached its largest size.
-const BYTES_PER_ADDRESS: usize = 4;
+pub(crate) const BYTES_PER_ADDRESS: usize = 4;
 const MIN_BYTES: usize = 64;
 const PROBE_COUNT: u32 = 6;
 /// 2^64 divided by the golden ratio.

@@ -5,7 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Address, AddressFilter, Hash, ShardId};
+use crate::{Address, AddressFilter, Hash, ShardId, address_filter::BYTES_PER_ADDRESS};
 
 /// A message's index in its destination shard's totally ordered inbound queue.
 #[derive(
@@ -167,7 +167,8 @@ pub struct Progress {
     pub shard_admit_count: u32,
     /// Accounts to which new payments are limited, at most [`Self::MAX_LISTED`], ascending.
     pub congested_accounts: Vec<CongestedAccount>,
-    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`].
+    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`]. From protocol version 4,
+    /// an edge to itself says that an account's messages were mostly bounces of its own payments.
     pub forwarding_edges: Vec<ForwardingEdge>,
     /// Each filter takes its bytes from one of the lists, so the largest header stays the same.
     #[serde(default, skip_serializing_if = "ProgressFilters::is_default")]
@@ -235,6 +236,12 @@ impl Progress {
     /// The length of `congested_accounts` if more than [`Self::MAX_LISTED`] accounts are congested,
     /// from protocol version 4. The filter of the others fits in the bytes of the omitted entries.
     pub const MAX_LISTED_WITH_FILTER: usize = 16;
+
+    /// The congested accounts, listed or not. A filter counts as at most 1,000.
+    pub fn count_congested_accounts(&self) -> usize {
+        self.congested_accounts.len()
+            + self.filters.unlisted_accounts.byte_count() / BYTES_PER_ADDRESS
+    }
 
     /// Whether the message to `account` at `key` has certainly been executed. A false answer can
     /// be late, but only while more than [`Self::MAX_LISTED`] ranges are open.

@@ -132,7 +132,12 @@ pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
 
 #[test]
 fn unlisted_ranges_do_not_delay_other_accounts() {
+    check_unlisted_ranges_spare_other_accounts(4);
+}
+
+pub fn check_unlisted_ranges_spare_other_accounts(protocol_version: u32) {
     let parameters = ChainParameters {
+        protocol_version,
         accounts_per_shard: 160,
         ..create_slow_account_parameters()
     };
@@ -152,6 +157,47 @@ fn unlisted_ranges_do_not_delay_other_accounts() {
         assert!(
             poll_until(cluster, 10_000, is_settled).await,
             "a payment to an account without a backlog has not settled after 10 s"
+        );
+    });
+}
+
+#[test]
+fn bounces_into_a_backlog_throttle_their_sender() {
+    check_bounces_throttle_their_sender(4);
+}
+
+pub fn check_bounces_throttle_their_sender(protocol_version: u32) {
+    let mut parameters = ChainParameters {
+        protocol_version,
+        accounts_per_shard: 64,
+        ..ChainParameters::default()
+    };
+    // An account executes 5 credits per block.
+    (
+        parameters.limits.account_quota_work,
+        parameters.limits.max_account_work,
+    ) = (20, 20);
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let keys = &cluster.chain.accounts[DESTINATION.index()][1..=20];
+        let close_account =
+            |key| cluster.submit_content(&cluster.create_content(key, Action::Close), key);
+        for closing in Vec::from_iter(keys.iter().map(close_account)) {
+            wait_for_answer(cluster, closing, PaymentStatus::Settled, 3_000).await;
+        }
+        let recipients = Vec::from_iter(keys.iter().map(|key| key.address()));
+        for _ in 0..30 {
+            cluster.submit_payment(SOURCE, &recipients, 1);
+            cluster.sleep_ms(TICK_MS).await;
+        }
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let backlogs = blocks
+            .iter()
+            .map(|entry| entry.block.header.progress.backlog_count);
+        let backlog_count = backlogs.max().unwrap();
+        assert!(
+            (1..=100).contains(&backlog_count),
+            "the sender's backlog reached {backlog_count} bounces"
         );
     });
 }
