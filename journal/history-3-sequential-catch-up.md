@@ -9,7 +9,8 @@
 **Fix.** A replica that is not synced downloads its missing blocks concurrently into its log, and then applies them. The first version also did so
 beyond 64 blocks, in place of a snapshot; an existing test caught that.
 
-**Cost.** A process has up to 256 blocks or about 200,000 messages in flight, estimated from the newest header. One with many busy shards therefore
-still fetches one block per shard at a time.
+**Cost.** See [ranges-1](ranges-1-latency-taken-for-a-low-rate.md), which replaced the concurrent requests by one for a range.
+
+**Open.** In the simulation at 450 ms, the shards are synced 2.0 s after the start. The master chain then takes over 3 s more for the returning validator's query and two changes of the leader.
 
 **Test.** `verifier_that_lacks_55_blocks_catches_up_within_20_round_trips`.

@@ -6,10 +6,16 @@
 
 **Cause.** The window was sized by the whole duration, which included three round trips. At one block it measured nothing, and so never grew.
 
-**Fix.** The time until the first block, up to 2 s, is not counted, and a window has at least two blocks if memory allows.
+**First fix.** The time until the first block was not counted. Blocks then resumed after 16 to 17 s, because each window still took three round trips.
 
-**Test.** `window_follows_the_rate_of_a_link_and_not_its_latency`, which failed before the fix.
+**Fix.** One request, `Blocks`, returns consecutive blocks with their batches up to a byte limit, and leaves out the batches that the requester has received meanwhile.
+The process fetches their master blocks at the same time, once for all shards, and dials its providers when it starts. The window counts bytes, starts at 2 MiB, and follows
+what the link delivers in 2 s. A peer of 0.5.0 refuses the request, and is asked for up to 32 single blocks at once. The first version asked it again in every round,
+and so never reached the tip at 450 ms; a refusal is now remembered for 60 s.
 
-**Cost.** On a busy machine and with a debug build, the case resumed after 14 s, and that of cluster-1 was ready after 15 s.
+**Tests.** `distant_verifier_downloads_55_busy_blocks_within_six_round_trips`, `needed_verifier_of_many_shards_catches_up_within_five_seconds` and
+`distant_verifier_catches_up_from_peers_that_serve_only_single_blocks`.
 
-**Open (ranges-1).** At a round trip of 450 ms and 2,000 payments/s, blocks resumed after 16 to 17 s in two runs, against 7.7 s in one run before the download window. No test shows it.
+**Cost.** A new peer request, and up to 32 MiB in flight.
+
+**Open.** The case resumes after about 8 s, which includes the dials, the master chain's catch-up and TCP's slow start.

@@ -1,6 +1,6 @@
 //! Collecting a block's batches from memory, the log and a peer, within one block's size limit.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_engine::Application;
@@ -31,7 +31,10 @@ impl<A: Application> BlockStore<A> {
         let find_batch = |hash: &Hash| known.iter().find(|batch| batch.hash == *hash).cloned();
         let mut missing = hashes.to_vec();
         missing.retain(|hash| find_batch(hash).is_none());
-        let mut encodings = (self.collect_encoded_batches(&missing, peer).await?).into_iter();
+        let encodings = self
+            .collect_encoded_batches(&missing, &BTreeMap::new(), peer)
+            .await;
+        let mut encodings = encodings?.into_iter();
         let select_batch = |hash| match find_batch(hash) {
             Some(batch) => CollectedBatch::Decoded(batch),
             None => CollectedBatch::Encoded(encodings.next().expect("one per missing hash")),
@@ -62,10 +65,11 @@ impl<A: Application> BlockStore<A> {
         }
     }
 
-    /// Like [`Self::collect_batches`], for the batches as they are stored.
+    /// Like [`Self::collect_batches`], for the batches as they are stored. `received` needs no fetch.
     pub async fn collect_encoded_batches(
         &self,
         hashes: &[Hash],
+        received: &BTreeMap<Hash, Bytes>,
         peer: NodeId,
     ) -> Result<Vec<Bytes>, FetchError> {
         let mut remaining_bytes = self.get_max_external_bytes();
@@ -76,7 +80,10 @@ impl<A: Application> BlockStore<A> {
         };
         let (mut batches, mut missing) = (Vec::new(), Vec::new());
         for hash in hashes {
-            let stored = self.log.read_encoded_batch(hash).await;
+            let stored = match received.get(hash) {
+                Some(bytes) => Some(bytes.clone()),
+                None => self.log.read_encoded_batch(hash).await,
+            };
             missing.extend(stored.is_none().then_some(*hash));
             batches.push(stored.map(&mut charge_batch).transpose()?);
         }

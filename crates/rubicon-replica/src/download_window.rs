@@ -1,61 +1,71 @@
 //! How much a process requests at once while it catches up. This module has no I/O.
 //!
-//! One block at a time costs several round trips per block. More than the link delivers before the
-//! requests time out makes it carry every block several times.
+//! Small requests cost many round trips. More than the link delivers before the requests time out
+//! makes it carry every block several times.
 
 use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// The blocks in flight, for all shards.
-const MAX_BLOCKS: u64 = 256;
-/// Their estimated messages before the link's rate is known: about 1 MB.
-const INITIAL_MESSAGES: u64 = 16_000;
-const MAX_MESSAGES: u64 = 200_000;
-/// How long the blocks after the first should take.
-const TARGET_TRANSFER_MS: u64 = 1_500;
-/// Up to this time until the first block counts as latency: three round trips of 499 ms, and a slow start.
-const MAX_LATENCY_MS: u64 = 2_000;
-/// Above the sum of those, and below the timeout of a request.
+/// The window before the link's rate is known.
+const INITIAL_BYTES: u64 = 2 << 20;
+const MIN_BYTES: u64 = 64 << 10;
+const MAX_BYTES: u64 = 32 << 20;
+/// How long a request should take, including a round trip of up to 499 ms.
+const TARGET_DURATION_MS: u64 = 2_000;
+/// Above that, and below the timeout of a request.
 const MAX_DURATION_MS: u64 = 4_000;
-const MAX_GROWTH_FACTOR: u64 = 4;
+const MAX_GROWTH_FACTOR: u64 = 8;
 
-/// The estimated messages that all shards of a process may have in flight.
-pub(crate) struct DownloadWindow(Mutex<u64>);
+/// The bytes that all shards of a process may have in flight.
+pub(crate) struct DownloadWindow(Mutex<WindowState>);
+
+struct WindowState {
+    window_bytes: u64,
+    /// The sum over all responses, for all shards.
+    received_bytes: u64,
+}
+
+/// The window's received bytes when a request was sent.
+pub(crate) struct RequestStart(u64);
 
 impl Default for DownloadWindow {
     fn default() -> Self {
-        Self(Mutex::new(INITIAL_MESSAGES))
+        Self(Mutex::new(WindowState {
+            window_bytes: INITIAL_BYTES,
+            received_bytes: 0,
+        }))
     }
 }
 
 impl DownloadWindow {
-    /// The blocks of `block_messages` each that one of `shard_count` shards may request at once.
-    pub fn count_blocks(&self, block_messages: u64, shard_count: u64) -> u64 {
-        let count_fitting =
-            |messages: u64| MAX_BLOCKS.min(messages / block_messages.max(1)) / shard_count;
-        // One block alone would not show the link's rate.
-        let min_count = count_fitting(MAX_MESSAGES).clamp(1, 2);
-        count_fitting(*self.0.lock()).max(min_count)
+    /// Returns the bytes that one of `shard_count` shards may request, and the argument of [`Self::finish_request`].
+    pub fn start_request(&self, shard_count: u64) -> (u64, RequestStart) {
+        let state = self.0.lock();
+        (
+            state.window_bytes / shard_count,
+            RequestStart(state.received_bytes),
+        )
     }
 
-    /// How long the link needs at most for `message_count`, which is at most the window.
-    pub fn estimate_duration(&self, message_count: u64) -> Duration {
-        let window = (*self.0.lock()).max(1);
-        Duration::from_millis(MAX_DURATION_MS * message_count.min(window) / window)
+    /// How long the link needs at most for `byte_count`, or for the window if that is smaller.
+    pub fn estimate_duration(&self, byte_count: u64) -> Duration {
+        let window_bytes = self.0.lock().window_bytes;
+        Duration::from_millis(MAX_DURATION_MS * byte_count.min(window_bytes) / window_bytes)
     }
 
-    /// Records that the download of a window of `message_count` took `elapsed_ms`, of which its first
-    /// block took `first_block_ms`.
-    pub fn record_download(&self, message_count: u64, first_block_ms: u64, elapsed_ms: u64) {
-        let transfer_ms = elapsed_ms - first_block_ms.min(MAX_LATENCY_MS);
-        let rate_ms = transfer_ms.max(TARGET_TRANSFER_MS / MAX_GROWTH_FACTOR);
-        let fitting_count = (message_count * TARGET_TRANSFER_MS / rate_ms).min(MAX_MESSAGES);
-        let mut window = self.0.lock();
-        *window = match transfer_ms > TARGET_TRANSFER_MS {
-            true => fitting_count,
-            false => fitting_count.max(*window),
+    /// Records that a request delivered `byte_count` after `elapsed_ms`. The link's rate follows from
+    /// all responses since `start`. A quick response never shrinks the window: its request may have been small.
+    pub fn finish_request(&self, start: RequestStart, byte_count: u64, elapsed_ms: u64) {
+        let mut state = self.0.lock();
+        state.received_bytes += byte_count;
+        let fitting_bytes = (state.received_bytes - start.0) * TARGET_DURATION_MS
+            / elapsed_ms.max(TARGET_DURATION_MS / MAX_GROWTH_FACTOR);
+        let min_bytes = match elapsed_ms > TARGET_DURATION_MS {
+            true => state.window_bytes / MAX_GROWTH_FACTOR,
+            false => state.window_bytes,
         };
+        state.window_bytes = fitting_bytes.max(min_bytes).clamp(MIN_BYTES, MAX_BYTES);
     }
 }
 
@@ -63,23 +73,21 @@ impl DownloadWindow {
 mod tests {
     use super::*;
 
-    /// The blocks of the last of five windows, on a link with `latency_ms` and `block_ms` per block.
-    fn count_blocks_after_adapting(latency_ms: u64, block_ms: u64) -> u64 {
+    /// The window after five requests on a link with `round_trip_ms` and `bytes_per_ms`.
+    fn measure_window_bytes(round_trip_ms: u64, bytes_per_ms: u64) -> u64 {
         let window = DownloadWindow::default();
         for _ in 0..5 {
-            let count = window.count_blocks(5_000, 2);
-            let elapsed_ms = latency_ms + count * block_ms;
-            window.record_download(count * 10_000, latency_ms + block_ms, elapsed_ms);
+            let (byte_count, start) = window.start_request(1);
+            window.finish_request(start, byte_count, round_trip_ms + byte_count / bytes_per_ms);
         }
-        window.count_blocks(5_000, 2)
+        window.start_request(1).0
     }
 
     #[test]
     fn window_follows_the_rate_of_a_link_and_not_its_latency() {
-        assert_eq!(
-            count_blocks_after_adapting(2_200, 20),
-            MAX_MESSAGES / 10_000
-        );
-        assert!((3..=6).contains(&count_blocks_after_adapting(10, 400)));
+        assert_eq!(measure_window_bytes(499, 100_000), MAX_BYTES);
+        for round_trip_ms in [5, 499] {
+            assert!((600_000..=800_000).contains(&measure_window_bytes(round_trip_ms, 400)));
+        }
     }
 }

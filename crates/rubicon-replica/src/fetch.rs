@@ -1,21 +1,20 @@
 //! The state machine's actions that read from the master chain, the log and peers.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 
-use bytes::Bytes;
-use futures::{FutureExt, StreamExt, stream::FuturesOrdered};
-use rubicon_engine::{Application, decode_record_header};
-use rubicon_runtime::Priority;
+use futures::FutureExt;
+use rubicon_engine::Application;
 use rubicon_shard::{FinalBlockId, FinalTip, MAX_CATCH_UP_BLOCKS};
 use rubicon_types::{Hash, NodeId};
 
 use crate::{
     batch::Batch,
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, create_finality},
+    blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
+    catch_up::download_final_blocks,
     chain::SharedChain,
     context::ShardContext,
+    master_blocks::MAX_MASTER_BLOCKS_PER_TICK,
     peers::HEDGE_DELAY,
-    protocol::{BlockBody, BlockResponse, MAX_BLOCK_BATCHES, Request},
     shard_log::MAX_UNWRITTEN_BYTES,
 };
 
@@ -38,121 +37,6 @@ pub(crate) async fn fetch_batches<A: Application>(
         .await
 }
 
-/// Fetches the final block at `height` from one of `providers`, and logs it without decoding its batches.
-pub(crate) async fn download_final_block(
-    shard: &BlockStore<impl Application>,
-    providers: Vec<NodeId>,
-    height: u64,
-    hedge_delay: Duration,
-) -> Option<FinalBlockId> {
-    let fetch = |peer| fetch_encoded_block(shard, peer, height);
-    let (id, body, batches) = (shard.process.peers)
-        .fetch_hedged(providers, hedge_delay, fetch)
-        .await?;
-    wait_for_disk(shard).await;
-    shard
-        .log
-        .store_encoded_block(height, id.hash, body, batches);
-    Some(id)
-}
-
-/// Fetches the id, body and encoded batches of the final block at `height` from `peer`.
-///
-/// The record is verified against the master chain. The batches may name accounts that the local
-/// state lacks, so only [`apply_final_block`] verifies that they hold the block's externals.
-async fn fetch_encoded_block(
-    shard: &BlockStore<impl Application>,
-    peer: NodeId,
-    height: u64,
-) -> Option<(FinalBlockId, BlockBody, Vec<Bytes>)> {
-    let process = &shard.process;
-    let request = Request::Block {
-        shard: shard.id,
-        height,
-    };
-    let BlockResponse {
-        master_height,
-        body,
-    } = process.peers.request_from(peer, &request).await?;
-    let certified = shard.find_final_header(master_height, height).await?;
-    let record = Bytes::from(body.record.clone());
-    let decode = move || decode_record_header(&record).ok();
-    if process
-        .runtime
-        .compute(Priority::Background, decode)
-        .await?
-        != certified.header
-        || body.batch_hashes.len() > MAX_BLOCK_BATCHES
-    {
-        return None;
-    }
-    let batches = (shard.collect_encoded_batches(&body.batch_hashes, peer)).await;
-    let id = FinalBlockId {
-        height,
-        hash: certified.header.hash(),
-        finality: create_finality(master_height, &certified, 0),
-    };
-    Some((id, body, batches.ok()?))
-}
-
-/// The number of blocks above `final_height` to download at once, going by the size of the newest one.
-/// Also returns their messages, if every shard of the process did the same.
-fn size_download(shard: &ShardContext, final_height: u64) -> (u64, u64) {
-    let held_shards = shard
-        .process
-        .get_placement()
-        .map(|placement| placement.list_held_shards());
-    let shard_count = held_shards.unwrap_or_default().iter().count().max(1) as u64;
-    shard.read_master_entry(|entry| {
-        let header = &entry.header;
-        let message_count =
-            (u64::from(header.external_count) + u64::from(header.internal_count)).max(1);
-        let block_count = match header.height - final_height {
-            // A snapshot will replace the further blocks.
-            lag if lag > MAX_CATCH_UP_BLOCKS => 1,
-            lag => (shard
-                .process
-                .download_window
-                .count_blocks(message_count, shard_count))
-            .min(lag),
-        };
-        (block_count, block_count * message_count * shard_count)
-    })
-}
-
-/// Downloads the blocks at `heights` concurrently, and returns those before the first failure.
-async fn download_final_blocks(
-    shard: &BlockStore<impl Application>,
-    heights: RangeInclusive<u64>,
-    message_count: u64,
-) -> Vec<FinalBlockId> {
-    let started_at_ms = shard.process.runtime.monotonic_ms();
-    let block_count = heights.clone().count() as u64;
-    // A response also waits for the others of the window. One block per hedge delay stays the least rate.
-    let hedge_delay = (shard.process.download_window)
-        .estimate_duration(message_count)
-        .min(BLOCK_HEDGE_DELAY * block_count as u32)
-        .max(BLOCK_HEDGE_DELAY);
-    let providers = (shard.process.peers).rank_providers(&shard.get_holders().block_providers);
-    let download =
-        |height| download_final_block(shard, providers.clone(), height, hedge_delay).boxed();
-    let (mut downloads, mut blocks) =
-        (FuturesOrdered::from_iter(heights.map(download)), Vec::new());
-    let get_elapsed_ms = || shard.process.runtime.monotonic_ms() - started_at_ms;
-    let mut first_block_ms = None;
-    while let Some(Some(block)) = downloads.next().await {
-        first_block_ms.get_or_insert_with(get_elapsed_ms);
-        blocks.push(block);
-    }
-    let received_count = message_count * blocks.len() as u64 / block_count.max(1);
-    (shard.process.download_window).record_download(
-        received_count,
-        first_block_ms.unwrap_or(0),
-        get_elapsed_ms(),
-    );
-    blocks
-}
-
 /// The shard's next blocks above `final_height`. One of `master_heights` lists the first.
 pub(crate) async fn list_final_blocks(
     shard: &BlockStore<impl Application>,
@@ -160,7 +44,11 @@ pub(crate) async fn list_final_blocks(
     master_heights: RangeInclusive<u64>,
 ) -> Option<Vec<FinalBlockId>> {
     let (process, mut master_height) = (&shard.process, *master_heights.start());
-    let (block_count, message_count) = size_download(shard, final_height);
+    let block_count = match shard.read_master_entry(|entry| entry.header.height) - final_height {
+        // A snapshot will replace the further blocks.
+        lag if lag > MAX_CATCH_UP_BLOCKS => 1,
+        lag => lag,
+    };
     let lacks_several_blocks = block_count > 1
         && !shard.status.borrow().is_synced
         && !shard.log.has_block_at(final_height + 2);
@@ -173,7 +61,9 @@ pub(crate) async fn list_final_blocks(
             let blocks = download_final_blocks(
                 shard,
                 final_height + 1..=final_height + block_count,
-                message_count,
+                master_height
+                    ..=(*master_heights.end())
+                        .min(master_height + MAX_MASTER_BLOCKS_PER_TICK * block_count),
             )
             .await;
             if !blocks.is_empty() {

@@ -26,6 +26,7 @@ mod block_cache;
 mod block_download;
 mod blocks;
 mod capacity;
+mod catch_up;
 mod chain;
 mod committee_probe;
 mod config;

@@ -1,6 +1,6 @@
 //! Keeps an intact copy of each master block that a shard may still read, whichever shards the process holds.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rubicon_archive::protocol::MasterBlocks;
@@ -14,6 +14,7 @@ use crate::{
     scrub_timer::ScrubTimer,
 };
 
+pub(crate) const MAX_MASTER_BLOCKS_PER_TICK: u64 = 4;
 const MAX_REQUESTED_BLOCKS: usize = 64;
 /// A response takes no further block once it is this large.
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
@@ -80,6 +81,19 @@ pub(crate) async fn restore_master_block(
         join_all(Vec::from_iter(heights.iter().map(fetch_block))).await;
     }
     read_block().await
+}
+
+/// Fetches the missing blocks at `heights` together. A process tries each height once for all of its
+/// shards, which wait for that attempt.
+pub(crate) async fn prefetch_master_blocks(process: &Process, heights: RangeInclusive<u64>) {
+    let mut prefetched_height = process.prefetched_master_height.lock().await;
+    let missing = Vec::from_iter(
+        heights.filter(|height| *height > *prefetched_height && !process.master.is_stored(*height)),
+    );
+    *prefetched_height = missing.last().copied().unwrap_or(*prefetched_height);
+    let restore = |heights: &[u64]| restore_master_block(process, Vec::from(heights).into_iter());
+    let requests = Vec::from_iter(missing.chunks(MAX_REQUESTED_BLOCKS).map(restore));
+    (process.runtime.timeout(HISTORY_TIMEOUT, join_all(requests))).await;
 }
 
 /// Verifies and completes the blocks from `retain_from_master_height`, for [`Process::check_master_blocks`].

@@ -57,6 +57,8 @@ pub(crate) struct Process {
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
     pub download_window: DownloadWindow,
+    /// The highest master block that a catch-up has requested in advance. It is locked during that request.
+    pub prefetched_master_height: tokio::sync::Mutex<u64>,
     pub slice_faults: SliceFaults,
     pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
@@ -79,6 +81,7 @@ impl Process {
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             download_window: DownloadWindow::default(),
+            prefetched_master_height: Default::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),

@@ -60,6 +60,29 @@ pub enum Request {
         /// The shard that the slice is addressed to.
         destination: ShardId,
     },
+    /// Consecutive final blocks, at least one: `Vec<BlockWithBatches>`.
+    Blocks {
+        /// The shard.
+        shard: ShardId,
+        /// The height of the first block.
+        first_height: u64,
+        /// The response ends at this height, or earlier.
+        last_height: u64,
+        /// The response takes no further block once it is this large.
+        max_bytes: u64,
+        /// The batches that the response should leave out.
+        known_batches: Vec<BatchPrefix>,
+    },
+}
+
+/// The first bytes of a batch's hash. A collision only costs another request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct BatchPrefix([u8; 8]);
+
+impl From<&Hash> for BatchPrefix {
+    fn from(hash: &Hash) -> Self {
+        Self(std::array::from_fn(|index| hash.0[index]))
+    }
 }
 
 /// The answer to a [`Request`].
@@ -92,6 +115,15 @@ pub struct BlockResponse {
     pub master_height: u64,
     /// The block.
     pub body: BlockBody,
+}
+
+/// One block of the response to [`Request::Blocks`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct BlockWithBatches {
+    /// The block.
+    pub block: BlockResponse,
+    /// The encodings of some or all of its batches.
+    pub batches: Vec<Vec<u8>>,
 }
 
 /// A slice with its path to the source header, as stored when it outlives its block.

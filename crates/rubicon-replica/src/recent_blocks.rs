@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use rubicon_engine::Application;
 use rubicon_types::{MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
-use crate::{blocks::BlockStore, context::ShardMapWatch, process::Process};
+use crate::{
+    blocks::BlockStore, context::ShardMapWatch, master_blocks::MAX_MASTER_BLOCKS_PER_TICK,
+    process::Process,
+};
 
 /// The least chain time for which a collator knows and proves outcomes.
 pub const OUTCOME_WINDOW_MS: u64 = 90_000;
@@ -13,8 +16,8 @@ pub const OUTCOME_WINDOW_MS: u64 = 90_000;
 /// precede its finality record by a few blocks.
 pub const RECENT_BLOCK_COUNT: usize =
     (OUTCOME_WINDOW_MS / TICK_MS) as usize + 2 * MAX_UNFINALIZED_BLOCKS;
-/// A stopped shard keeps nothing after this many master blocks, of which a tick has up to four.
-const MAX_STOPPED_MASTER_BLOCKS: u64 = 4 * OUTCOME_WINDOW_MS / TICK_MS;
+/// A stopped shard keeps nothing after this many master blocks.
+const MAX_STOPPED_MASTER_BLOCKS: u64 = MAX_MASTER_BLOCKS_PER_TICK * OUTCOME_WINDOW_MS / TICK_MS;
 /// The recent blocks take at most this many disk budgets, so that no load can fill a disk with them.
 const MAX_BUDGET_COUNT: u64 = 8;
 /// The same with an archive, whose outages need that space too.

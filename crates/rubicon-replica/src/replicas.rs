@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use rubicon_engine::Application;
+use rubicon_network::Lane;
 use rubicon_shard::MAX_CURRENT_LAG_BLOCKS;
 use rubicon_store::{Location, Pruner, RecordKey};
 use rubicon_types::{ShardId, ShardSet};
@@ -138,6 +139,12 @@ impl<A: Application> Replicas<A> {
             records,
         ));
         archival::track_shard(&shard);
+        // A dial takes several round trips, which then overlap with those of the master chain's catch-up.
+        let holders = shard.get_holders();
+        for peer in (holders.block_providers.iter().take(2)).chain(holders.providers.iter().take(2))
+        {
+            self.process.network.connect(*peer, Lane::Bulk);
+        }
         self.process.backlog.record_change(id, false);
         let inbound = Arc::new(Inbound::new(SliceLoader::new(
             shard.clone(),

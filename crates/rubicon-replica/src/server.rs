@@ -3,12 +3,18 @@
 //! What a current replica needs for its next block is answered at once, within the peer's live
 //! allowance. The rest takes a slot of the [service queue](crate::service).
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+    sync::Arc,
+    time::Duration,
+};
 
 use borsh::BorshSerialize;
 use rubicon_engine::Application;
 use rubicon_network::{Channel, Responder};
 use rubicon_runtime::Priority;
+use rubicon_shard::MAX_CATCH_UP_BLOCKS;
 use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -18,7 +24,8 @@ use crate::{
     master_blocks::collect_master_blocks,
     process::Process,
     protocol::{
-        BlockResponse, CompactSlice, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Request, Response,
+        BatchPrefix, BlockResponse, BlockWithBatches, CompactSlice, MAX_BLOCK_BATCHES,
+        MAX_REQUESTED_SLICES, Request, Response,
     },
     service::{Busy, RETRY_AFTER_MS, ServiceSlot},
     snapshot::{self, Snapshots},
@@ -33,6 +40,10 @@ const MAX_BLOCK_READS_PER_PEER: usize = 8;
 const LOOKUP_COST_BYTES: usize = 4 << 10;
 /// A slice response is closed once it is this large. The requester asks again for the rest.
 const SLICE_RESPONSE_BYTES: usize = 8 << 20;
+/// A response takes no further block once it is this large.
+const BLOCKS_RESPONSE_BYTES: u64 = 8 << 20;
+/// It leaves out the batches that would take it above this size, which is below the lane's message limit.
+const MAX_BLOCKS_RESPONSE_BYTES: u64 = 48 << 20;
 /// The slices that one peer's incomplete responses may hold. A response that would exceed it is closed.
 const MAX_SLICE_BYTES_PER_PEER: usize = 32 << 20;
 /// Standbys and verifiers that are current fetch the records of this many newest blocks.
@@ -124,6 +135,19 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             }
             Request::Block { shard, height } => {
                 encode_response(self.read_block(shard, height).await)
+            }
+            Request::Blocks {
+                shard,
+                first_height,
+                last_height,
+                max_bytes,
+                known_batches,
+            } => {
+                let (heights, known) = (
+                    first_height..=last_height,
+                    BTreeSet::from_iter(known_batches),
+                );
+                encode_response(self.read_blocks(shard, heights, max_bytes, &known).await)
             }
             Request::Slices {
                 destination,
@@ -244,6 +268,47 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             master_height: finality.master_height,
             body,
         })
+    }
+
+    /// Reads a prefix of `heights`, with the batches that are not `known`.
+    async fn read_blocks(
+        &mut self,
+        shard: ShardId,
+        heights: RangeInclusive<u64>,
+        max_bytes: u64,
+        known: &BTreeSet<BatchPrefix>,
+    ) -> Result<Vec<BlockWithBatches>, Failure> {
+        let (store, timeout) = (
+            self.get_shard(shard)?,
+            Duration::from_millis(FINALITY_TIMEOUT_MS),
+        );
+        if !store.wait_if_next(*heights.start(), timeout).await {
+            return Err(Failure::Absent);
+        }
+        self.acquire_slot().await?;
+        let (mut blocks, mut byte_count) = (Vec::new(), 0);
+        for height in heights.take(MAX_CATCH_UP_BLOCKS as usize) {
+            if height > store.final_height() || byte_count > max_bytes.min(BLOCKS_RESPONSE_BYTES) {
+                break;
+            }
+            let Ok(block) = self.read_block(shard, height).await else {
+                break;
+            };
+            let mut hashes = block.body.batch_hashes.clone();
+            hashes.retain(|hash| !known.contains(&hash.into()));
+            let Ok(mut batches) = self.read_batches(shard, &hashes).await else {
+                break;
+            };
+            byte_count += block.body.record.len() as u64;
+            batches.retain(|bytes| {
+                byte_count += bytes.len() as u64;
+                byte_count <= MAX_BLOCKS_RESPONSE_BYTES
+            });
+            blocks.push(BlockWithBatches { block, batches });
+        }
+        (!blocks.is_empty())
+            .then_some(blocks)
+            .ok_or(Failure::Absent)
     }
 
     /// Reads a prefix of `sources`. Each byte that it holds takes a permit of `slice_bytes`.

@@ -11,7 +11,10 @@
 //! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
 //! fails its checksum leaves the index, and is then fetched from peers like any missing one.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -23,7 +26,7 @@ use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS, ShardId, decode, encode};
 
 use crate::{
     prepared_block::PreparedBlock,
-    protocol::{BlockBody, ProvenSlice},
+    protocol::{BatchPrefix, BlockBody, ProvenSlice},
 };
 
 /// While more than this waits for the disk, batches are not logged early and finality waits.
@@ -31,6 +34,8 @@ pub(crate) const MAX_UNWRITTEN_BYTES: u64 = 128 << 20;
 
 /// A batch is old once this many blocks have become final since it was stored.
 const LIVE_BATCH_BLOCKS: usize = MAX_UNFINALIZED_BLOCKS + 2;
+
+const MAX_RECENT_BATCHES: usize = 1024;
 
 const BATCH_KIND: u8 = 16;
 const BLOCK_KIND: u8 = 17;
@@ -58,6 +63,8 @@ struct Index {
     unarchived: Option<BTreeMap<(u64, Hash), u64>>,
     /// The batches that are not old, each with the number of blocks that became final after it.
     live_batches: BTreeMap<Hash, usize>,
+    /// The last batches that were stored before their blocks, oldest first.
+    recent_batches: VecDeque<BatchPrefix>,
 }
 
 pub(crate) struct ShardLog {
@@ -130,8 +137,18 @@ impl ShardLog {
 
     /// Stores a batch of a block that is not final yet.
     pub fn store_batch(&self, hash: Hash, bytes: &Bytes) {
-        self.index.lock().live_batches.insert(hash, 0);
         self.append_once((BATCH_KIND, 0, hash), || bytes.clone());
+        let mut index = self.index.lock();
+        index.live_batches.insert(hash, 0);
+        if index.recent_batches.len() == MAX_RECENT_BATCHES {
+            index.recent_batches.pop_front();
+        }
+        index.recent_batches.push_back(BatchPrefix::from(&hash));
+    }
+
+    /// The last batches of [`Self::store_batch`].
+    pub fn list_recent_batches(&self) -> Vec<BatchPrefix> {
+        Vec::from_iter(self.index.lock().recent_batches.iter().copied())
     }
 
     /// Whether one of `hashes` is in the log, and too old for a current replica to need it.

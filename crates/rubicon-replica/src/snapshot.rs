@@ -22,10 +22,10 @@ use rubicon_types::{ByteReader, NodeId};
 use tokio::sync::Notify;
 
 use crate::{
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore},
+    blocks::BlockStore,
+    catch_up::download_final_block,
     chain::{Chain, SharedChain},
     context::ShardContext,
-    fetch::download_final_block,
     peers::{FetchError, REQUEST_TIMEOUT},
     process::MAX_CONCURRENT_DOWNLOADS,
     protocol::{Request, SnapshotChunk},
@@ -256,7 +256,7 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
         shard
             .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
             .await;
-        download_final_block(shard, snapshots.rank_providers(), height, BLOCK_HEDGE_DELAY).await;
+        download_final_block(shard, snapshots.rank_providers(), height).await;
         height += 1;
     }
 }

@@ -38,7 +38,14 @@ pub(crate) struct Providers {
 
 impl Providers {
     fn filter_delivery(&mut self, joiner: NodeId, delivery: Delivery) -> Option<Bytes> {
-        if let Some(Request::Block { shard, height }) = decode_request(&delivery)
+        if let Some(
+            Request::Block { shard, height }
+            | Request::Blocks {
+                shard,
+                first_height: height,
+                ..
+            },
+        ) = decode_request(&delivery)
             && (delivery.origin, shard) == (joiner, SOURCE)
             && height <= self.pruned_height
         {

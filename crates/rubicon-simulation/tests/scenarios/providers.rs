@@ -80,9 +80,14 @@ async fn restart_without_first_block(cluster: &Cluster) -> NodeId {
     cluster.inject_fault(&[owner], Fault::WipeDisk, 1).await;
     cluster.set_filter(|delivery| match decode_request(&delivery) {
         // No log has a block at height 0.
-        Some(Request::Block { shard, height: 1 }) => {
-            Some(encode(&Request::Block { shard, height: 0 }).into())
-        }
+        Some(
+            Request::Block { shard, height: 1 }
+            | Request::Blocks {
+                shard,
+                first_height: 1,
+                ..
+            },
+        ) => Some(encode(&Request::Block { shard, height: 0 }).into()),
         _ => Some(delivery.payload),
     });
     wait_until_ready(cluster, owner, 20_000).await;

@@ -1,9 +1,17 @@
-//! Catching up through a link that limits what the returning replica receives.
+//! Catching up through a link with a low rate or a long round trip.
 
+use bytes::Bytes;
+use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, Traffic, run_scenario};
 use rubicon_types::{Address, Hash, NodeId};
 
-use crate::{DESTINATION, sync::execute_largest_payments, warm_up};
+use crate::{
+    DESTINATION, SOURCE,
+    byzantine::decode_request,
+    slow_restarts::{measure_resumption, set_round_trip},
+    sync::execute_largest_payments,
+    warm_up,
+};
 
 /// Starts `id` behind a link of `bytes_per_s`, and waits until it has caught up with [`DESTINATION`].
 async fn catch_up_within(cluster: &Cluster, id: NodeId, bytes_per_s: u64, timeout_ms: u64) {
@@ -17,20 +25,24 @@ async fn catch_up_within(cluster: &Cluster, id: NodeId, bytes_per_s: u64, timeou
     cluster.fabric.set_downlink_rate(id, None);
 }
 
+/// About 300 kB/s.
+fn create_heavy_traffic() -> Traffic {
+    let create_address =
+        |index: u64| rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0));
+    Traffic {
+        payments_per_s: 50,
+        max_transfer_count: 100,
+        hot_accounts: (0..20_000).map(create_address).collect(),
+        hot_percent: 100,
+        ..Traffic::default()
+    }
+}
+
 #[test]
 fn catch_up_takes_about_as_long_as_the_link_needs_for_the_missed_blocks() {
     const DOWN_S: u64 = 30;
     run_scenario(1, ChainParameters::default(), async |cluster| {
-        let create_address =
-            |index: u64| rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0));
-        let traffic = Traffic {
-            payments_per_s: 50,
-            max_transfer_count: 100,
-            hot_accounts: (0..20_000).map(create_address).collect(),
-            hot_percent: 100,
-            ..Traffic::default()
-        };
-        warm_up(cluster, traffic).await;
+        warm_up(cluster, create_heavy_traffic()).await;
         let id = cluster.chain.list_verifiers(DESTINATION)[0];
         let first_bytes = cluster.fabric.get_received_bytes(id);
         cluster.sleep_ms(3_000).await;
@@ -55,5 +67,76 @@ fn snapshot_is_downloaded_although_a_chunk_takes_over_five_seconds() {
 
         catch_up_within(cluster, id, 330_000, 90_000).await;
         assert!(cluster.get_event_count("installed a snapshot") > 0);
+    });
+}
+
+#[test]
+fn needed_verifier_of_many_shards_catches_up_within_five_seconds() {
+    let measure_delay_ms = |shard_count| {
+        let parameters = ChainParameters {
+            shard_count,
+            accounts_per_shard: 2,
+            ..ChainParameters::default()
+        };
+        let mut delay_ms = 0;
+        run_scenario(1, parameters, async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.kill_node(verifiers[0]);
+            cluster.wait_for_blocks(55, 60_000).await;
+            set_round_trip(cluster, 160);
+            cluster.kill_node(verifiers[1]);
+            cluster.sleep_ms(1_000).await;
+            cluster.start_node(verifiers[0]);
+            delay_ms = measure_resumption(cluster).await;
+            set_round_trip(cluster, 2);
+        });
+        delay_ms
+    };
+    assert!(measure_delay_ms(2) <= 5_000);
+    let delay_ms = measure_delay_ms(64);
+    assert!(
+        delay_ms <= 5_000,
+        "a verifier of 64 shards that is 55 blocks behind stalls them for {delay_ms} ms"
+    );
+}
+
+/// Restarts a verifier that is 55 blocks behind at a round trip of 450 ms. Its shards must be synced
+/// within `round_trip_count` of its master chain.
+async fn catch_up_at_a_distance(cluster: &Cluster, traffic: Traffic, round_trip_count: u64) {
+    warm_up(cluster, traffic).await;
+    let id = cluster.chain.list_verifiers(SOURCE)[0];
+    cluster.kill_node(id);
+    cluster.wait_for_blocks(55, 60_000).await;
+    cluster.stop_traffic();
+    set_round_trip(cluster, 450);
+    cluster.start_node(id);
+    let node = || cluster.get_node(id);
+    let is_master_synced = || node().is_some_and(|node| node.master.is_synced());
+    (cluster.wait_until("the master chain is synced", 10_000, is_master_synced)).await;
+    let are_synced = || {
+        (node().unwrap().replicas.handles().iter())
+            .all(|replica| replica.watch_status().borrow().is_synced)
+    };
+    (cluster.wait_until("the shards are synced", round_trip_count * 450, are_synced)).await;
+    assert_eq!(cluster.get_event_count("installed a snapshot"), 0);
+    set_round_trip(cluster, 2);
+}
+
+#[test]
+fn distant_verifier_downloads_55_busy_blocks_within_six_round_trips() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        catch_up_at_a_distance(cluster, create_heavy_traffic(), 6).await;
+    });
+}
+
+#[test]
+fn distant_verifier_catches_up_from_peers_that_serve_only_single_blocks() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.set_filter(|delivery| match decode_request(&delivery) {
+            Some(Request::Blocks { .. } | Request::MasterBlocks { .. }) => Some(Bytes::new()),
+            _ => Some(delivery.payload),
+        });
+        catch_up_at_a_distance(cluster, Traffic::default(), 20).await;
     });
 }

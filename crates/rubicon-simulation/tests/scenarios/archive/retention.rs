@@ -264,11 +264,13 @@ fn replacing_every_disk_in_turn_after_a_retracted_acknowledgement_loses_no_block
                         // Only the early disk is left to copy from.
                         let (early, others) = (nodes[0], &nodes[1..]);
                         cluster.set_filter(move |delivery| match decode_request(&delivery) {
-                            Some(Request::Block { height, .. })
-                                if height < 20 && delivery.recipient != early =>
-                            {
-                                Some(Bytes::new())
-                            }
+                            Some(
+                                Request::Block { height, .. }
+                                | Request::Blocks {
+                                    first_height: height,
+                                    ..
+                                },
+                            ) if height < 20 && delivery.recipient != early => Some(Bytes::new()),
                             _ => Some(delivery.payload),
                         });
                         replace_disks(cluster, others).await;
@@ -381,9 +383,14 @@ async fn replace_disks(cluster: &Cluster, nodes: &[NodeId]) {
 fn refuse_old_blocks(cluster: &Cluster, node: NodeId) {
     let state = cluster.get_master_state();
     cluster.set_filter(move |delivery| match decode_request(&delivery) {
-        Some(Request::Block { shard, height })
-            if delivery.origin == node && height <= state.shards[shard.index()].header.height =>
-        {
+        Some(
+            Request::Block { shard, height }
+            | Request::Blocks {
+                shard,
+                first_height: height,
+                ..
+            },
+        ) if delivery.origin == node && height <= state.shards[shard.index()].header.height => {
             Some(Bytes::new())
         }
         _ => Some(delivery.payload),

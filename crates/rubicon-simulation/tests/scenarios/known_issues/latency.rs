@@ -6,11 +6,11 @@ use rubicon_types::TICK_MS;
 use super::shard_resumes_within;
 use crate::{
     SOURCE,
-    slow_restarts::{measure_restarts, measure_resumption, set_max_sync_delay, set_round_trip},
+    slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
 };
 
-/// history-3: catching up takes more round trips than fit into 5 s on the slowest supported network.
+/// history-3: the changes of the leader after a restart take more round trips than fit into 5 s on the slowest supported network.
 #[test]
 #[should_panic(expected = "a verifier that is 60 blocks behind stalls its shard")]
 fn needed_verifier_catches_up_within_five_seconds() {
@@ -28,39 +28,6 @@ fn needed_verifier_catches_up_within_five_seconds() {
             "a verifier that is 60 blocks behind stalls its shard for over 5 s"
         );
     });
-}
-
-/// history-3: all shards of a process share its limit of 256 concurrent block downloads.
-#[test]
-#[should_panic(expected = "a verifier of 64 shards that is 55 blocks behind stalls them")]
-fn needed_verifier_of_many_shards_catches_up_within_five_seconds() {
-    let measure_delay_ms = |shard_count| {
-        let parameters = ChainParameters {
-            shard_count,
-            accounts_per_shard: 2,
-            ..ChainParameters::default()
-        };
-        let mut delay_ms = 0;
-        run_scenario(1, parameters, async |cluster| {
-            warm_up(cluster, Traffic::default()).await;
-            let verifiers = cluster.chain.list_verifiers(SOURCE);
-            cluster.kill_node(verifiers[0]);
-            cluster.wait_for_blocks(55, 60_000).await;
-            set_round_trip(cluster, 160);
-            cluster.kill_node(verifiers[1]);
-            cluster.sleep_ms(1_000).await;
-            cluster.start_node(verifiers[0]);
-            delay_ms = measure_resumption(cluster).await;
-            set_round_trip(cluster, 2);
-        });
-        delay_ms
-    };
-    assert!(measure_delay_ms(2) <= 5_000);
-    let delay_ms = measure_delay_ms(64);
-    assert!(
-        delay_ms <= 5_000,
-        "a verifier of 64 shards that is 55 blocks behind stalls them for {delay_ms} ms"
-    );
 }
 
 /// history-3: on the slowest supported network, even a short stop takes over 5 s to recover from.

@@ -1,0 +1,207 @@
+//! Downloading final blocks into the log, without decoding their batches.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesOrdered};
+use rubicon_engine::{Application, decode_record_header};
+use rubicon_runtime::Priority;
+use rubicon_shard::FinalBlockId;
+use rubicon_types::{Hash, NodeId};
+
+use crate::{
+    blocks::{BLOCK_HEDGE_DELAY, BlockStore, create_finality},
+    context::ShardContext,
+    fetch::wait_for_disk,
+    master_blocks::prefetch_master_blocks,
+    peers::{FetchError, REQUEST_TIMEOUT},
+    protocol::{BlockBody, BlockResponse, BlockWithBatches, MAX_BLOCK_BATCHES, Request},
+};
+
+/// Estimates of a block's size, for when no response has told it yet.
+const BYTES_PER_BLOCK: u64 = 512;
+const BYTES_PER_MESSAGE: u64 = 64;
+/// The number of blocks that are requested singly, at once, from a peer that refuses [`Request::Blocks`].
+const MAX_SINGLE_REQUESTS: u64 = 32;
+
+/// A block whose record matches the master chain. The batches may name accounts that the local state
+/// lacks, so only applying the block verifies that they hold its externals.
+struct EncodedBlock {
+    id: FinalBlockId,
+    body: BlockBody,
+    batches: Vec<Bytes>,
+}
+
+impl EncodedBlock {
+    fn count_bytes(&self) -> u64 {
+        (self.body.record.len() + self.batches.iter().map(Bytes::len).sum::<usize>()) as u64
+    }
+
+    async fn store(self, shard: &BlockStore<impl Application>) -> FinalBlockId {
+        wait_for_disk(shard).await;
+        (shard.log).store_encoded_block(self.id.height, self.id.hash, self.body, self.batches);
+        self.id
+    }
+}
+
+/// Fetches the final block at `height` from one of `providers`, and logs it.
+pub(crate) async fn download_final_block(
+    shard: &BlockStore<impl Application>,
+    providers: Vec<NodeId>,
+    height: u64,
+) -> Option<FinalBlockId> {
+    let fetch = |peer| fetch_single_block(shard, peer, height);
+    let block = (shard.process.peers).fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch);
+    Some(block.await?.store(shard).await)
+}
+
+/// Logs the first of the final blocks at `heights`, as many as the download window allows. They
+/// became final in `master_heights`.
+pub(crate) async fn download_final_blocks(
+    shard: &BlockStore<impl Application>,
+    heights: RangeInclusive<u64>,
+    master_heights: RangeInclusive<u64>,
+) -> Vec<FinalBlockId> {
+    let (process, block_count) = (&shard.process, heights.clone().count() as u64);
+    let byte_count = block_count * estimate_block_bytes(shard) * count_held_shards(shard);
+    // A response also waits for those of the other shards. One block per hedge delay stays the least rate.
+    let hedge_delay = (process.download_window.estimate_duration(byte_count) + BLOCK_HEDGE_DELAY)
+        .min(BLOCK_HEDGE_DELAY * block_count as u32);
+    let providers = (process.peers).rank_providers(&shard.get_holders().block_providers);
+    let fetch = |peer| fetch_blocks(shard, peer, heights.clone(), master_heights.clone());
+    let blocks = process.peers.fetch_hedged(providers, hedge_delay, fetch);
+    let mut ids = Vec::new();
+    for block in blocks.await.unwrap_or_default() {
+        ids.push(block.store(shard).await);
+    }
+    ids
+}
+
+/// The size of the shard's newest block, going by its header.
+fn estimate_block_bytes(shard: &ShardContext) -> u64 {
+    let message_count = shard.read_master_entry(|entry| {
+        u64::from(entry.header.external_count) + u64::from(entry.header.internal_count)
+    });
+    BYTES_PER_BLOCK + message_count * BYTES_PER_MESSAGE
+}
+
+fn count_held_shards(shard: &ShardContext) -> u64 {
+    let shards = (shard.process.get_placement()).map(|placement| placement.list_held_shards());
+    shards.unwrap_or_default().iter().count().max(1) as u64
+}
+
+/// Fetches a prefix of `heights` from `peer`. Returns `None` if that is empty.
+async fn fetch_blocks(
+    shard: &BlockStore<impl Application>,
+    peer: NodeId,
+    heights: RangeInclusive<u64>,
+    master_heights: RangeInclusive<u64>,
+) -> Option<Vec<EncodedBlock>> {
+    let (process, window) = (&shard.process, &shard.process.download_window);
+    let started_at_ms = process.runtime.monotonic_ms();
+    let get_elapsed = || Duration::from_millis(process.runtime.monotonic_ms() - started_at_ms);
+    let (max_bytes, start) = window.start_request(count_held_shards(shard));
+    let request = Request::Blocks {
+        shard: shard.id,
+        first_height: *heights.start(),
+        last_height: *heights.end(),
+        max_bytes,
+        known_batches: shard.log.list_recent_batches(),
+    };
+    let is_refused = process.peers.refuses_block_ranges(peer);
+    let send_request = async {
+        match is_refused {
+            true => Err(FetchError::Failed),
+            false => {
+                (process
+                    .peers
+                    .try_request_from::<Vec<BlockWithBatches>>(peer, &request))
+                .await
+            }
+        }
+    };
+    // A peer of 0.5.0 would also refuse the master blocks, so a failure ends that request.
+    let prefetch = prefetch_master_blocks(process, master_heights).map(Ok);
+    let response = try_join(send_request, prefetch).await;
+    let has_failed = response.is_err();
+    let mut downloads: FuturesOrdered<_> = match response {
+        Ok((blocks, ())) => (heights.clone().zip(blocks))
+            .map(|(height, block)| complete_block(shard, peer, height, block).boxed())
+            .collect(),
+        // Release 0.5.0 refuses the request.
+        Err(FetchError::Failed) if get_elapsed() < REQUEST_TIMEOUT => {
+            let count = (max_bytes / estimate_block_bytes(shard)).clamp(1, MAX_SINGLE_REQUESTS);
+            (heights.clone().take(count as usize))
+                .map(|height| fetch_single_block(shard, peer, height).boxed())
+                .collect()
+        }
+        Err(_) => FuturesOrdered::new(),
+    };
+    let mut blocks = Vec::new();
+    while let Some(Some(block)) = downloads.next().await {
+        blocks.push(block);
+    }
+    if has_failed && !is_refused && !blocks.is_empty() {
+        process.peers.record_range_refusal(peer);
+    }
+    let byte_count = blocks.iter().map(EncodedBlock::count_bytes).sum();
+    window.finish_request(start, byte_count, get_elapsed().as_millis() as u64);
+    // A short response can arrive within the hedge delay, and still be below the least rate.
+    if blocks.len() < heights.count()
+        && get_elapsed() > BLOCK_HEDGE_DELAY * blocks.len().max(1) as u32
+    {
+        process.peers.suspect_peer(peer);
+    }
+    (!blocks.is_empty()).then_some(blocks)
+}
+
+async fn fetch_single_block(
+    shard: &BlockStore<impl Application>,
+    peer: NodeId,
+    height: u64,
+) -> Option<EncodedBlock> {
+    let request = Request::Block {
+        shard: shard.id,
+        height,
+    };
+    let block = BlockWithBatches {
+        block: shard.process.peers.request_from(peer, &request).await?,
+        batches: Vec::new(),
+    };
+    complete_block(shard, peer, height, block).await
+}
+
+/// Verifies what `peer` sent as the final block at `height`, and adds the batches that it left out.
+async fn complete_block(
+    shard: &BlockStore<impl Application>,
+    peer: NodeId,
+    height: u64,
+    BlockWithBatches { block, batches }: BlockWithBatches,
+) -> Option<EncodedBlock> {
+    let BlockResponse {
+        master_height,
+        body,
+    } = block;
+    if body.batch_hashes.len().max(batches.len()) > MAX_BLOCK_BATCHES {
+        return None;
+    }
+    let certified = shard.find_final_header(master_height, height).await?;
+    let record = Bytes::from(body.record.clone());
+    let decode = move || {
+        let index_batch = |bytes: Vec<u8>| (Hash::of(&bytes), Bytes::from(bytes));
+        let received = BTreeMap::from_iter(batches.into_iter().map(index_batch));
+        Some((decode_record_header(&record).ok()?, received))
+    };
+    let (header, received) = (shard.process.runtime.compute(Priority::Background, decode)).await?;
+    if header != certified.header {
+        return None;
+    }
+    let batches = shard.collect_encoded_batches(&body.batch_hashes, &received, peer);
+    let batches = batches.await.ok()?;
+    let id = FinalBlockId {
+        height,
+        hash: header.hash(),
+        finality: create_finality(master_height, &certified, 0),
+    };
+    Some(EncodedBlock { id, body, batches })
+}
