@@ -69,13 +69,15 @@ impl QueryTask {
                 }
                 query.is_log_complete = !self.store.is_incomplete();
             }
+            // The interval includes the waits for the witnesses and the clock.
+            let interval = self.chain.node.runtime.sleep(SURVEY_INTERVAL);
             if self.check_witnesses(&query).await {
                 self.chain
                     .node
                     .mailbox
                     .send_event(ConsensusEvent::RecoveryQueryCompleted(query, certificates));
             }
-            self.chain.node.runtime.sleep(SURVEY_INTERVAL).await;
+            interval.await;
         }
         // A witness's finalization also ends an abstention, although its block may be missing.
         while self.gate.get_later_block().is_some() && !self.chain.is_halted() {
@@ -89,12 +91,17 @@ impl QueryTask {
     async fn check_witnesses(&self, query: &RecoveryQuery) -> bool {
         let (chain, node) = (&self.chain, &self.chain.node);
         let validator_count = node.members.validator_nodes.len();
-        // Voting ends the polling of witnesses, so it must not start during a wait for the time.
-        let mut states = chain.watch_state();
-        let clock = async { states.wait_for(|_| chain.is_clock_set()).await.is_ok() };
-        let is_usable = !query.is_conclusive(validator_count)
-            || (node.runtime.timeout(SURVEY_INTERVAL, clock).await).is_some();
-        (self.wait_for_decision(query.has_voting_peer(validator_count))).await && is_usable
+        let are_peers_voting = query.has_voting_peer(validator_count);
+        // Voting ends the polling of witnesses, so their last decision must follow the wait for the time.
+        if query.is_conclusive(validator_count) && !chain.is_clock_set() {
+            self.wait_for_decision(are_peers_voting).await;
+            let mut states = chain.watch_state();
+            let clock = async { states.wait_for(|_| chain.is_clock_set()).await.is_ok() };
+            if (node.runtime.timeout(SURVEY_INTERVAL, clock).await).is_none() {
+                return false;
+            }
+        }
+        self.wait_for_decision(are_peers_voting).await
     }
 
     /// Returns whether the witnesses allow the start.
