@@ -122,3 +122,38 @@ fn shard_advances_with_slow_syncs_in_its_committee() {
         }
     });
 }
+
+#[test]
+fn restart_without_a_validator_and_an_owner_resumes_within_five_seconds() {
+    for index in 0..4 {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let silent = [
+                cluster.get_owner(SOURCE),
+                cluster.chain.list_verifiers(SOURCE)[index],
+            ];
+            let nodes = cluster.chain.list_nodes();
+            cluster.inject_fault(&nodes, Fault::PowerLoss, 5_000).await;
+            cluster.start_fault(&silent, Fault::Pause, 15_000);
+            let delay_ms = measure_resumption(cluster).await;
+            assert!(
+                delay_ms <= 5_000,
+                "without one validator and one owner, blocks resume after {delay_ms} ms"
+            );
+        });
+    }
+}
+
+#[test]
+fn slow_syncs_on_every_disk_end_no_term() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        set_max_sync_delay(cluster, 700);
+        cluster.sleep_ms(10_000).await;
+        let count_nullifications = || cluster.get_event_count("master term nullified");
+        let first_count = count_nullifications();
+        cluster.sleep_ms(30_000).await;
+        assert_eq!(count_nullifications(), first_count);
+        set_max_sync_delay(cluster, 8);
+    });
+}

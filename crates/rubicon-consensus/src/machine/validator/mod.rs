@@ -186,7 +186,7 @@ impl Validator {
                 voting.adopt_certificate(context, finalization);
                 voting.outbox.start_sync(context);
             }
-            ConsensusEvent::LogSynced(number) => voting.outbox.handle_sync(number),
+            ConsensusEvent::LogSynced(number) => voting.handle_sync(context, number),
             ConsensusEvent::LeadersProbed(results) => {
                 voting.handle_probe_results(context, &results)
             }

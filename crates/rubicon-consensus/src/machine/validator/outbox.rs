@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rubicon_master::{CompactBlock, MasterBlock, Mempool, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
-use rubicon_types::{ShardSet, encode};
+use rubicon_types::{MonotonicMs, ShardSet, encode};
 
 use crate::{
     machine::{
@@ -43,17 +43,23 @@ pub(super) struct Outbox {
     /// The numbers, from 1, of the last sync that has started and of the last that has ended.
     started_sync: u64,
     ended_sync: u64,
+    /// The number and start time of the sync that is being timed.
+    timed_sync: Option<(u64, MonotonicMs)>,
 }
 
 impl Outbox {
     /// Makes everything that has been appended so far durable.
     pub fn start_sync(&mut self, context: &mut Context) {
         self.started_sync += 1;
+        (self.timed_sync).get_or_insert((self.started_sync, context.now.monotonic_ms));
         context.push_action(ConsensusAction::SyncLog(self.started_sync));
     }
 
-    pub fn handle_sync(&mut self, number: u64) {
+    /// Returns the start time of the sync that was being timed, if that has ended.
+    pub fn handle_sync(&mut self, number: u64) -> Option<MonotonicMs> {
         self.ended_sync = self.ended_sync.max(number);
+        let timed_sync = self.timed_sync.take_if(|(timed, _)| *timed <= number);
+        timed_sync.map(|(_, started_at_ms)| started_at_ms)
     }
 
     /// Queues `vote` behind the earlier ones and, if `needs_sync`, behind a new sync. Returns

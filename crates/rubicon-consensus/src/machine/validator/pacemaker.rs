@@ -23,6 +23,12 @@ const VOTE_DELAYS_PER_SLACK: u64 = 6;
 /// The ordinary timeouts cover a shorter time from a vote to its certificate.
 const MIN_VOTE_DELAY_MS: u64 = 500;
 const MAX_VOTE_SLACK_MS: u64 = 120_000;
+/// The ordinary timeouts cover shorter syncs.
+const MIN_SLOW_SYNC_MS: u64 = 150;
+/// The peers' syncs may be slower than the local ones.
+const SYNCS_PER_SLACK: u64 = 3;
+/// It bounds what one stall of the local disk adds to the replacement of a leader.
+const MAX_SYNC_SLACK_MS: u64 = 3_000;
 
 const RETRY_INTERVAL_MS: u64 = 200;
 /// The first attempt, counted from 0, at which a nullify vote goes to every validator.
@@ -68,6 +74,8 @@ pub(super) struct Pacemaker {
     /// Several are kept, because an outage makes one of them long.
     vote_delays_ms: [u64; 3],
     vote_slack_ms: u64,
+    /// The durations of the last local syncs.
+    syncs_ms: [u64; 4],
 }
 
 impl Pacemaker {
@@ -86,6 +94,7 @@ impl Pacemaker {
             timed_out_at_ms: None,
             vote_delays_ms: [0; 3],
             vote_slack_ms: 0,
+            syncs_ms: [0; 4],
         }
     }
 
@@ -94,9 +103,17 @@ impl Pacemaker {
     }
 
     /// The extension of the timeouts while a quorum's votes are slow, as they are with a slow disk.
-    /// Probes do not measure that.
+    /// Probes do not measure that. The local syncs show it without any failed term if all disks are slow.
     pub fn get_vote_slack_ms(&self) -> u64 {
-        self.vote_slack_ms
+        let slow_syncs_ms =
+            (self.syncs_ms.into_iter()).filter(|&time_ms| time_ms >= MIN_SLOW_SYNC_MS);
+        let sync_slack_ms = SYNCS_PER_SLACK * slow_syncs_ms.max().unwrap_or(0);
+        self.vote_slack_ms.max(sync_slack_ms.min(MAX_SYNC_SLACK_MS))
+    }
+
+    pub fn record_sync(&mut self, duration_ms: u64) {
+        self.syncs_ms.rotate_right(1);
+        self.syncs_ms[0] = duration_ms;
     }
 
     /// Forgets the vote slack and its measurements. Call it when the network explains the delays.
@@ -178,7 +195,11 @@ impl Pacemaker {
         // Slow votes are no reason to wait in a view that cannot be finalized.
         let vote_slack_ms = match is_suspected || conditions.lacks_quorum {
             true => 0,
-            false => self.vote_slack_ms,
+            // Within a term, a proposal's sync overlaps those of its parent's finalization.
+            false if oldest_proposal.is_none() && self.view != compute_term_start(self.view) => {
+                self.vote_slack_ms
+            }
+            false => self.get_vote_slack_ms(),
         };
         deadline_ms + conditions.slack_ms.max(vote_slack_ms)
     }

@@ -25,6 +25,8 @@ const MAX_SLACK_MS: u64 = 3_000;
 pub(super) struct Prober {
     /// The upcoming leaders that failed their last probe.
     suspects: BTreeSet<u16>,
+    /// The validators that have voted since the last round of probes began. Their results are outdated.
+    recent_voters: BTreeSet<u16>,
     is_probing: bool,
     probe_at_ms: MonotonicMs,
     /// The timeout of the last round of probes, and whether a peer that a quorum needs reached it.
@@ -49,6 +51,7 @@ impl Prober {
 
     pub fn clear_suspicion(&mut self, validator: u16) {
         self.suspects.remove(&validator);
+        self.recent_voters.insert(validator);
     }
 
     pub fn handle_results(&mut self, context: &mut Context, results: &[ProbeResult]) {
@@ -68,7 +71,8 @@ impl Prober {
         let current_leader = context.get_leader();
         let failed_leaders = (results.iter())
             .filter(|result| result.is_voting != Some(true) && result.leader != current_leader)
-            .map(|result| result.leader);
+            .map(|result| result.leader)
+            .filter(|leader| !self.recent_voters.contains(leader));
         self.suspects = (failed_leaders.chain(self.suspects.take(&current_leader))).collect();
 
         context.slack_ms = compute_slack_ms(context.slack_ms, results);
@@ -78,6 +82,7 @@ impl Prober {
     pub fn make_decisions(&mut self, context: &mut Context) {
         if !self.is_probing && context.poll_deadline(self.probe_at_ms) {
             self.is_probing = true;
+            self.recent_voters.clear();
             self.probe_at_ms = context.now.monotonic_ms + PROBE_INTERVAL_MS;
             let members = &context.members;
             let leaders = (members.schedule.list_next_leaders(context.head.view + 1))

@@ -131,6 +131,12 @@ impl Voting {
         self.pacemaker.get_vote_slack_ms()
     }
 
+    pub fn handle_sync(&mut self, context: &Context, number: u64) {
+        if let Some(started_at_ms) = self.outbox.handle_sync(number) {
+            (self.pacemaker).record_sync(context.now.monotonic_ms - started_at_ms);
+        }
+    }
+
     pub fn handle_probe_results(&mut self, context: &mut Context, results: &[ProbeResult]) {
         self.prober.handle_results(context, results);
         // A slow disk delays no probe.
@@ -225,6 +231,11 @@ impl Voting {
                 self.resignation.handle_nullification(now_ms);
                 let was_leader_suspected = self.prober.is_suspected(context, leader);
                 (self.pacemaker).handle_nullification(was_leader_suspected, now_ms);
+                // This sync then overlaps the one that the new leader's proposal waits for.
+                if self.has_started_voting {
+                    self.outbox.start_sync(context);
+                    self.synced_view = entered_view;
+                }
             }
             self.pacemaker.enter_view(entered_view);
             self.entry_certificate = Some(certificate.clone());
@@ -373,10 +384,10 @@ impl Voting {
         if routing == Some(Routing::Broadcast) || context.members.is_local(leader) {
             self.send_vote(context, subject, Route::Broadcast);
         }
-        let collectors = (context.members.schedule.list_next_leaders(view))
-            .filter(|&leader| !self.prober.is_suspected(context, leader))
-            .take(NULLIFY_COLLECTOR_COUNT)
-            .collect();
+        // After a restart, every peer may still be suspected from before it began to vote.
+        let mut collectors = Vec::from_iter(context.members.schedule.list_next_leaders(view));
+        collectors.sort_by_key(|&leader| self.prober.is_suspected(context, leader));
+        collectors.truncate(NULLIFY_COLLECTOR_COUNT);
         self.send_vote(context, subject, Route::Collectors(collectors));
     }
 
