@@ -33,6 +33,10 @@ pub(super) struct Status {
     pub scrub_failures: BTreeMap<Scope, ArchiveError>,
     /// The shards for which a scrubber has found no usable snapshot.
     pub due_snapshots: BTreeSet<ShardId>,
+    /// The master height after the last one of which this run has skipped a block.
+    pub skipped_end_height: u64,
+    /// The oldest master height that a shard has not read, in the last checkpoint that this run wrote.
+    pub retain_from_height: u64,
     /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
     lost_heights: Vec<Range<u64>>,
     /// Whether the archive is empty, and no validator has been seen synced since.
@@ -48,6 +52,10 @@ impl Status {
         let mut shards = (self.progress.iter()).flat_map(ArchiveProgress::iter_unrestorable_shards);
         match shards.next().or(self.due_snapshots.first().copied()) {
             Some(shard) => Err(format!("the archive needs a new snapshot of shard {shard}")),
+            None if self.retain_from_height < self.skipped_end_height => Err(format!(
+                "the archive lacks blocks below master height {}, and a shard's backlog starts at {}",
+                self.skipped_end_height, self.retain_from_height
+            )),
             None => Ok(()),
         }
     }

@@ -186,7 +186,10 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                     (self.pending_snapshots)
                         .retain(|_, height| *height >= master_block.summary.height);
                     let shards = self.buffer.progress.iter_unrestorable_shards();
-                    status.send_modify(|status| status.due_snapshots.extend(shards));
+                    status.send_modify(|status| {
+                        status.due_snapshots.extend(shards);
+                        status.skipped_end_height = master_block.summary.height + 1;
+                    });
                 }
                 self.archiver.witness_block(Some(&master_block));
                 if std::mem::take(&mut is_empty)
@@ -266,7 +269,11 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         let lock = archiver.check_marker().await?;
         self.check_continuity()?;
         archiver.write_marker(lock, &progress).await?;
+        let checkpoint = (self.buffer.master_entries.last()).and_then(|entry| entry.state.as_ref());
         (archiver.status).send_modify(|status| {
+            if let Some(state) = checkpoint {
+                status.retain_from_height = state.retain_from_master_height();
+            }
             status
                 .due_snapshots
                 .retain(|shard| !usable_shards.contains(shard))
