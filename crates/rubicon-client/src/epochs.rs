@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rubicon_types::{BaseConfig, EpochConfig, decode};
+use rubicon_types::{ApprovedEpochStart, BaseConfig, EpochConfig, decode};
 
 use crate::{
     Client, ClientError, Code,
     evidence::{ProofError, Verifier},
-    hedging::call_for_evidence,
+    hedging::{call_any, call_for_evidence},
     proto::GetEpochStartsRequest,
     server::{Server, Stub},
 };
@@ -31,6 +31,30 @@ impl Client {
     /// It is for a direct client whose known collators may all have been replaced.
     pub async fn discover_collators(&self, url: &str) -> Result<(), ClientError> {
         self.routing().adopt_later_epoch(&Server::new(url)?).await
+    }
+
+    /// Compares the known epochs with those of a server, and adds its later ones. It fails with
+    /// `FAILED_PRECONDITION` if they conflict, as after a second recovery from one backup.
+    pub async fn compare_epochs(&self) -> Result<(), ClientError> {
+        let servers = self.list_master_sources();
+        let mut first_epoch = self.genesis().config.epoch + 1;
+        loop {
+            let request = GetEpochStartsRequest { first_epoch };
+            let response = call_any(&servers, |mut stub| async move {
+                stub.get_epoch_starts(request).await
+            });
+            let starts: Vec<ApprovedEpochStart> =
+                decode(&response.await?.starts).map_err(ClientError::from_response)?;
+            (self.verifier().finality().add_epoch_starts(&starts)).map_err(|error| {
+                let message =
+                    format!("the server's chain is not the one that was verified earlier: {error}");
+                ClientError::new(Code::FailedPrecondition, message)
+            })?;
+            match starts.last().map(|approved| approved.start.config.epoch) {
+                Some(epoch) if epoch >= first_epoch => first_epoch = epoch + 1,
+                _ => return Ok(()),
+            }
+        }
     }
 
     /// Changes whenever this client learns of an epoch start that may have dropped final blocks.

@@ -133,11 +133,23 @@ pub fn escape_reference(reference: &str) -> String {
     }
 }
 
+/// In many locales a spreadsheet splits a line at semicolons, also between this file's quotes.
+fn has_formula_after_semicolon(reference: &str) -> bool {
+    (reference.split(';').skip(1)).any(|cell| {
+        cell.trim_start_matches([' ', '"'])
+            .starts_with(['=', '+', '-', '@'])
+    })
+}
+
 fn format_csv_record(entry: &EntryJson) -> [String; 15] {
     let transfers = entry
         .transfers
         .iter()
         .map(|transfer| format!("{}:{}", transfer.to, transfer.amount));
+    let (reference, reference_hex) = match entry.reference.as_deref() {
+        Some(text) if has_formula_after_semicolon(text) => (None, Some(hex::encode(text))),
+        text => (text.map(escape_reference), entry.reference_hex.clone()),
+    };
     [
         entry.id.clone(),
         format_time(entry.chain_time_ms),
@@ -148,8 +160,8 @@ fn format_csv_record(entry: &EntryJson) -> [String; 15] {
         entry.emitted_amount.to_string(),
         entry.change.clone(),
         format_optional(entry.balance),
-        format_optional(entry.reference.as_deref().map(escape_reference)),
-        format_optional(entry.reference_hex.as_ref()),
+        format_optional(reference),
+        format_optional(reference_hex),
         format_optional(entry.counterparty),
         Vec::from_iter(transfers).join(" "),
         entry.payment_id.clone(),
@@ -173,6 +185,19 @@ pub fn format_time(time_ms: u64) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn formula_after_a_semicolon_is_written_as_hexadecimal() {
+        let format_cells = |reference: &'static str| {
+            let entry = crate::proto::LedgerEntry {
+                reference: reference.into(),
+                ..Default::default()
+            };
+            format_csv_record(&(&entry).into())[9..11].to_vec()
+        };
+        assert_eq!(format_cells("a;=1"), ["", "613b3d31"]);
+        assert_eq!(format_cells("a; b-1"), ["a; b-1", ""]);
+    }
 
     #[test]
     fn reference_is_escaped_if_a_spreadsheet_could_parse_it() {

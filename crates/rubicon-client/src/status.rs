@@ -22,6 +22,8 @@ use crate::{
 /// How long a reported result waits for its evidence.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(5);
 const PROOF_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often the collators are asked again while all of them lack a block that is known to be final.
+const MAX_LAG_RETRIES: usize = 10;
 /// How long a search by id waits for the indexers before it also asks every shard.
 const INDEXER_HEAD_DELAY: Duration = Duration::from_millis(250);
 
@@ -44,6 +46,8 @@ pub(crate) enum Lookup {
 /// An answer without valid evidence. Of several servers' answers, the highest stands.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Report {
+    /// `Unknown`, from a collator that lacks a final block.
+    Outdated,
     Unknown,
     HistoryUnavailable,
     Pruned,
@@ -75,7 +79,7 @@ impl Report {
             Self::Unknown => (PaymentStatus::Unknown, Reason::None),
             Self::HistoryUnavailable => (PaymentStatus::Unknown, Reason::HistoryUnavailable),
             Self::Pruned => (PaymentStatus::Pruned, Reason::None),
-            Self::Unproved => (PaymentStatus::Unknown, Reason::Unavailable),
+            Self::Outdated | Self::Unproved => (PaymentStatus::Unknown, Reason::Unavailable),
             Self::Pending => (PaymentStatus::Pending, Reason::None),
         };
         PaymentResult {
@@ -207,7 +211,7 @@ impl StatusQuery<'_> {
     async fn ask_gateway(&self) -> Search {
         let gateways = &self.client.list_master_sources();
         match repeat_attempts(gateways, || {
-            self.ask_server(gateways[0].get_call_stub(), None)
+            self.ask_server(gateways[0].get_call_stub(), None, 0)
         })
         .await
         {
@@ -217,15 +221,12 @@ impl StatusQuery<'_> {
     }
 
     async fn search_shard(&self, shard: ShardId) -> Search {
-        let recent = match self
-            .ask_servers(self.client.list_shard_servers(shard), Some(shard))
-            .await
-        {
+        let recent = match self.ask_collators(shard).await {
             Err(reports) => reports,
             decided => return decided,
         };
         let history = match self.client.list_indexers(shard) {
-            Ok(indexers) => self.ask_servers(indexers, Some(shard)).await,
+            Ok(indexers) => self.ask_servers(indexers, Some(shard), 0).await,
             Err(error) => Err(Err(error)),
         };
         history.map_err(|history| Ok(recent?.add_history(history, self.payment.is_some())))
@@ -235,19 +236,16 @@ impl StatusQuery<'_> {
     async fn search_every_shard(&self) -> Search {
         let mut ask_indexers = std::pin::pin!(async {
             let groups = self.client.list_indexer_groups().map_err(Err)?.into_iter();
-            self.ask_groups(groups.map(|(_, servers)| (servers, None)).collect())
-                .await
+            let searches = groups.map(|(_, servers)| self.ask_servers(servers, None, 0));
+            combine_searches(searches.collect()).await
         });
         let early_reports = match timeout(INDEXER_HEAD_DELAY, &mut ask_indexers).await {
             Ok(Ok(decision)) => return Ok(decision),
             outcome => outcome.ok(),
         };
         let shards = ShardSet::all(self.client.shard_count());
-        let groups = shards
-            .iter()
-            .map(|shard| (self.client.list_shard_servers(shard), Some(shard)))
-            .collect();
-        let recent = match self.ask_groups(groups).await {
+        let searches = shards.iter().map(|shard| self.ask_collators(shard));
+        let recent = match combine_searches(searches.collect()).await {
             Err(reports) => reports,
             decided => return decided,
         };
@@ -258,28 +256,36 @@ impl StatusQuery<'_> {
         history.map_err(|history| Ok(recent?.add_history(history, false)))
     }
 
-    /// Asks groups that hold different shards. Without a decision, it needs an answer from each.
-    async fn ask_groups(&self, groups: Vec<(Vec<Arc<Server>>, Option<ShardId>)>) -> Search {
-        let mut searches = FuturesUnordered::new();
-        for (servers, shard) in groups {
-            searches.push(self.ask_servers(servers, shard));
-        }
-        let (mut highest, mut failure) = (Report::Unknown, None);
-        while let Some(search) = searches.next().await {
-            match search {
-                Ok(decision) => return Ok(decision),
-                Err(Ok(report)) => highest = highest.max(report),
-                Err(Err(error)) => failure = Some(error),
+    /// Only a collator that has every block known to be final can tell that none has the payment.
+    async fn ask_collators(&self, shard: ShardId) -> Search {
+        let state = self.client.routing().get_state();
+        let min_height = state.map_or(0, |state| state.shards[shard.index()].header.height);
+        for _ in 0..MAX_LAG_RETRIES {
+            match self
+                .ask_servers(
+                    self.client.list_shard_servers(shard),
+                    Some(shard),
+                    min_height,
+                )
+                .await
+            {
+                Err(Ok(Report::Outdated)) => sleep(PROOF_RETRY_DELAY).await,
+                search => return search,
             }
         }
-        Err(failure
-            .filter(|_| highest != Report::Pending)
-            .map_or(Ok(highest), Err))
+        let message =
+            format!("no reachable collator has the final block {min_height} of shard {shard}");
+        Err(Err(ClientError::new(Code::Unavailable, message)))
     }
 
     /// Asks servers that hold the same shards. It needs an answer from one.
-    async fn ask_servers(&self, servers: Vec<Arc<Server>>, shard: Option<ShardId>) -> Search {
-        let mut calls = HedgedCalls::new(&servers, |stub| self.ask_server(stub, shard));
+    async fn ask_servers(
+        &self,
+        servers: Vec<Arc<Server>>,
+        shard: Option<ShardId>,
+        min_height: u64,
+    ) -> Search {
+        let mut calls = HedgedCalls::new(&servers, |stub| self.ask_server(stub, shard, min_height));
         let (mut highest, mut failure) = (None, describe_silence());
         while let Some(outcome) = calls.receive_outcome(EVIDENCE_TIMEOUT).await {
             match outcome {
@@ -299,6 +305,7 @@ impl StatusQuery<'_> {
         &self,
         mut stub: Stub,
         shard: Option<ShardId>,
+        min_height: u64,
     ) -> Result<Result<Box<Decision>, Report>, ClientError> {
         let mut locator = self.locator.clone();
         // A collator holds several shards, and must be told which one is meant.
@@ -311,10 +318,12 @@ impl StatusQuery<'_> {
             ..GetStatusRequest::default()
         };
         let reported = stub.get_status(request).await?.into_inner();
-        Ok(self
-            .derive_decision(&reported)
-            .await
-            .ok_or_else(|| Report::from_result(&reported)))
+        Ok(self.derive_decision(&reported).await.ok_or_else(|| {
+            match Report::from_result(&reported) {
+                Report::Unknown if reported.height < min_height => Report::Outdated,
+                report => report,
+            }
+        }))
     }
 
     async fn derive_decision(&self, reported: &PaymentResult) -> Option<Box<Decision>> {
@@ -336,4 +345,19 @@ impl StatusQuery<'_> {
             reported_settlement_height: reported.settled_master_height,
         }))
     }
+}
+
+/// Combines the searches of different shards. Without a decision, it needs an answer from each.
+async fn combine_searches(mut searches: FuturesUnordered<impl Future<Output = Search>>) -> Search {
+    let (mut highest, mut failure) = (Report::Unknown, None);
+    while let Some(search) = searches.next().await {
+        match search {
+            Ok(decision) => return Ok(decision),
+            Err(Ok(report)) => highest = highest.max(report),
+            Err(Err(error)) => failure = Some(error),
+        }
+    }
+    Err(failure
+        .filter(|_| highest != Report::Pending)
+        .map_or(Ok(highest), Err))
 }

@@ -28,15 +28,22 @@ pub(crate) fn read_checkpoint_starts(path: &Path) -> Vec<ApprovedEpochStart> {
         .map_or(Vec::new(), |checkpoint| checkpoint.epoch_starts)
 }
 
-/// Writes the epochs of `finality` to `path`, unless it has them or the members have never changed.
+/// Like [`save_epochs`], but only once the members have changed. The replicas of a host share its file, and
+/// must not refuse a further recovery from an older backup.
 pub fn save_checkpoint(finality: &FinalityVerifier, path: &Path) -> Result<()> {
+    match finality.iter_epochs().count() > finality.iter_restart_epochs().count() {
+        true => save_epochs(finality, path),
+        false => Ok(()),
+    }
+}
+
+/// Writes the epochs of `finality` to `path`, unless it has them or there is only that of the genesis.
+pub fn save_epochs(finality: &FinalityVerifier, path: &Path) -> Result<()> {
     let checkpoint = finality.create_checkpoint();
     let is_current = |stored: Checkpoint| {
         stored.epoch > checkpoint.epoch || stored.epoch_id == checkpoint.epoch_id
     };
-    let has_changed_members =
-        finality.iter_epochs().count() > finality.iter_restart_epochs().count();
-    if !has_changed_members || files::read_json(path).is_ok_and(is_current) {
+    if checkpoint.epoch_starts.is_empty() || files::read_json(path).is_ok_and(is_current) {
         return Ok(());
     }
     let text = serde_json::to_string_pretty(&checkpoint)?;

@@ -34,7 +34,7 @@ pub use builder::NodeBuilder;
 pub use chain_files::{
     OPENING_FILE, check_topology, get_snapshot_path, read_genesis, read_topology,
 };
-pub use checkpoint_file::save_checkpoint;
+pub use checkpoint_file::{save_checkpoint, save_epochs};
 pub use config::{LogFormat, NodeConfig, NodeSetup, RoleKind, TlsFiles, resolve_listen_address};
 pub use confirmation::{
     FIRST_START_FILE, read_stored_chain, write_confirmation, write_first_start_expiry,

@@ -1,10 +1,16 @@
 //! Checkpoint files: the one that the user names, and those that processes keep for their next run.
 
-use std::path::{Path, PathBuf};
+use std::{
+    convert::Infallible,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
-use rubicon_client::Verifier;
+use rubicon_client::{Client, Code, Verifier};
 use rubicon_deploy::files;
+
+const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The epochs that the user trusts.
 #[derive(clap::Args)]
@@ -32,5 +38,29 @@ pub fn load_checkpoint(verifier: &Verifier, path: &Path) -> Result<()> {
     match path.exists() {
         true => trust_file(verifier, path),
         false => Ok(()),
+    }
+}
+
+/// Describes a conflict between the epochs of `client` and of its server. The caller appends the remedy.
+pub async fn find_conflict(client: &Client) -> Option<String> {
+    let error = client.compare_epochs().await.err()?;
+    (error.code == Code::FailedPrecondition).then(|| {
+        format!(
+            "{}. Payments that were reported as final may be missing from it. If the chain's operators \
+             confirm that they have recovered it from an older backup",
+            error.message
+        )
+    })
+}
+
+/// Calls `save` after `verifier` has learned of an epoch, and again while that returns false.
+pub async fn save_new_epochs(verifier: &Verifier, save: impl Fn() -> bool) -> Infallible {
+    let mut saved_epoch = None;
+    loop {
+        tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
+        let epoch = Some(verifier.finality().latest_epoch().number());
+        if epoch != saved_epoch && save() {
+            saved_epoch = epoch;
+        }
     }
 }

@@ -1,6 +1,6 @@
 //! The arguments that the commands which call the API share.
 
-use std::{path::PathBuf, time::Duration};
+use std::path::PathBuf;
 
 use anstream::eprintln;
 use anyhow::{Result, bail};
@@ -10,12 +10,10 @@ use rubicon_types::{Address, Currency, Hash, SecretKey};
 use crate::spreadsheet::parse_amount;
 use crate::{
     chain_pins::ChainPin,
-    checkpoint_file::{CheckpointArguments, load_checkpoint},
+    checkpoint_file::{CheckpointArguments, find_conflict, load_checkpoint, save_new_epochs},
     output::print_warning,
     state_directory::StateDirectory,
 };
-
-const EPOCH_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where the API is.
 #[derive(clap::Args)]
@@ -46,28 +44,23 @@ impl ApiArguments {
             client.verifier().clone(),
             pin.locate_checkpoint(client.chain_id()),
         );
-        (path.iter()).try_for_each(|path| load_checkpoint(&verifier, path))?;
+        if let Some(path) = path.as_ref().filter(|path| path.exists()) {
+            load_checkpoint(&verifier, path)?;
+            if let Some(conflict) = runtime.block_on(find_conflict(&client)) {
+                bail!("{conflict}, delete {}", path.display());
+            }
+        }
         let save_epochs = || {
-            let save = |path| rubicon_node::save_checkpoint(verifier.finality(), path);
+            let save = |path| rubicon_node::save_epochs(verifier.finality(), path);
             if let Some(Err(error)) = path.as_deref().map(save) {
                 print_warning(format_args!("cannot save the chain's epochs: {error:#}"));
-            }
-        };
-        // A command that follows the chain ends only by a signal.
-        let save_new_epochs = async {
-            let get_epoch = || verifier.finality().latest_epoch().number();
-            let mut saved_epoch = 0;
-            loop {
-                tokio::time::sleep(EPOCH_POLL_INTERVAL).await;
-                if std::mem::replace(&mut saved_epoch, get_epoch()) != saved_epoch {
-                    save_epochs();
-                }
             }
         };
         let result = runtime.block_on(async {
             tokio::select! {
                 result = command(client) => result,
-                never = save_new_epochs => never,
+                // A command that follows the chain ends only by a signal.
+                never = save_new_epochs(&verifier, || { save_epochs(); true }) => match never {},
             }
         });
         save_epochs();

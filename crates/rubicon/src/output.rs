@@ -75,6 +75,16 @@ pub fn print_line(line: &str) -> Result<()> {
     })
 }
 
+/// Escapes the characters of `text` that would move a terminal's cursor or reverse the rest of its line.
+pub fn escape_controls(text: &str) -> String {
+    let escape = |character: char| match character {
+        '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => character.escape_unicode().to_string(),
+        _ if character.is_control() => character.escape_default().to_string(),
+        _ => character.to_string(),
+    };
+    text.chars().map(escape).collect()
+}
+
 /// Aligns `rows` in columns under `header`.
 pub fn format_table<const N: usize>(
     header: [&str; N],

@@ -58,7 +58,8 @@ pub struct SendArguments {
         conflicts_with = "from"
     )]
     lifetime_s: u32,
-    /// With --prepare: the sequence number, or a batch's first [default: the account's next]
+    /// With --prepare: the sequence number, or a batch's first. Key changes are numbered apart
+    /// [default: the account's next]
     #[arg(long, value_name = "N", requires = "prepare", conflicts_with = "from")]
     sequence: Option<u64>,
     #[command(flatten)]
@@ -208,12 +209,24 @@ impl SendArguments {
                 self.list_signers(),
             );
             state.check_lifetime(self.get_lifetime_ms())?;
-            state.check_payment(&seal_unsigned(client.chain_id(), &content, &signers)?)?;
+            let payment = seal_unsigned(client.chain_id(), &content, &signers)?;
+            state.check_payment(&payment)?;
+            let (sequence, next_sequence) = (content.sequence, state.account.get_next_sequence(&payment));
+            let (subject, successor) = match content.uses_key_sequence {
+                true => ("key change", "a further key change"),
+                false => ("payment", "a further payment, but not a key change, which has its own numbers"),
+            };
+            if sequence > next_sequence {
+                eprintln!(
+                    "warning: the account's next {subject} has the sequence number {next_sequence}, so this \
+                     one runs only after {} more",
+                    sequence - next_sequence
+                );
+            }
             eprintln!(
-                "To prepare this payment again, with other signers, add --sequence {}. To prepare \
-                 one that follows it, add --sequence {}",
-                content.sequence,
-                content.sequence + 1
+                "To prepare this {subject} again, with other signers, add --sequence {sequence}. Add \
+                 --sequence {} to prepare {successor}",
+                sequence + 1
             );
             print_json(&PaymentJson::prepare_content(
                 client.chain_id(),

@@ -235,6 +235,18 @@ fn check_only_two_of_three_keys_pay(devnet: &Devnet, directory: &Path) {
             sequence + offset
         )
     };
+    let early_key_change = format!(
+        "set-keys --account {account} --key {first} --prepare --sequence 9 --signer {first} --signer {second} --api {}",
+        devnet.deployment.get_gateway_url().unwrap()
+    );
+    let output = common::create_command(directory, &early_key_change)
+        .output()
+        .unwrap();
+    let message = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        message.contains("next key change has the sequence number 1"),
+        "{message}"
+    );
     let ids = [
         ("paid", 0, 1, &second),
         ("copy", 0, 2, &third),

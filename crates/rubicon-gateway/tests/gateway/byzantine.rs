@@ -185,3 +185,27 @@ async fn receipt_without_evidence_is_not_passed_on() {
     let response = stub.get_receipt(GetReceiptRequest { locator }).await;
     assert_eq!(response.unwrap_err().code(), Code::Unavailable);
 }
+
+#[tokio::test]
+async fn lagging_collators_do_not_deny_a_payment() {
+    for (height, expected) in [(1, Code::Unavailable), (2, Code::NotFound)] {
+        let (chain_info, collators) = start_collators();
+        for collator in &collators {
+            collator.publish_summary(2, 0, 0);
+            answer_statuses(
+                collator,
+                PaymentResult {
+                    height,
+                    ..create_result(Unknown)
+                },
+            );
+        }
+        let client = Client::from_chain_info(chain_info).unwrap();
+        wait_for(client.wait_for_master_state(2)).await;
+        let locator = PaymentLocator::from_payment(&create_payment(0));
+        assert_eq!(
+            client.get_receipt(&locator).await.unwrap_err().code,
+            expected
+        );
+    }
+}

@@ -26,7 +26,7 @@ use crate::{
     expiry_claims::ExpiryClaims,
     interruption::run_until_interrupted,
     journal::{BatchIdentity, Journal, JournalState},
-    output::{format_table, format_time, print_warning},
+    output::{escape_controls, format_table, format_time, print_warning},
     send_arguments::SessionArguments,
     sender_state::list_recovery_epochs,
     spreadsheet::{MissingUnit, PAYOUTS, Row, Sheet, UncheckedUnits, read_sheet},
@@ -415,7 +415,7 @@ fn format_preview(
         [
             row.recipient.to_string(),
             format_amount(row.amount, currency),
-            row.reference.clone(),
+            escape_controls(&row.reference),
         ]
     });
     let table = format_table(["TO", "AMOUNT", "REFERENCE"], cells);

@@ -18,7 +18,7 @@ use rubicon_types::{Address, Currency, format_amount};
 use tokio::time::timeout;
 
 use crate::client_arguments::{AgeArguments, ApiArguments};
-use crate::output::{OutputArguments, format_decimal_amount, format_table};
+use crate::output::{OutputArguments, escape_controls, format_decimal_amount, format_table};
 
 /// How long a page waits for the account's final block, and for the currency.
 const COLLATOR_TIMEOUT: Duration = Duration::from_secs(2);
@@ -144,7 +144,9 @@ fn format_page(
             format_money(entry.emitted_amount),
             format_decimal_amount(&entry.change, currency),
             format_optional(entry.balance.map(format_money)),
-            format_optional(entry.reference.as_ref().or(entry.reference_hex.as_ref())),
+            escape_controls(&format_optional(
+                entry.reference.as_ref().or(entry.reference_hex.as_ref()),
+            )),
             counterparty,
             entry.payment_id.clone(),
         ]
@@ -248,6 +250,15 @@ mod tests {
         assert!(text.ends_with("Complete up to height 9, at 1970-01-01T00:00:06.000Z."));
         let text = format_page(&page, Some(6002), None);
         assert!(text.contains("not listed yet.\nIncomplete."), "{text}");
+    }
+
+    #[test]
+    fn reference_cannot_reverse_its_line() {
+        let page = StatementPage {
+            entries: vec![create_forwarded_credit("ü\u{202e}1")],
+            ..StatementPage::default()
+        };
+        assert!(format_page(&(&page).into(), None, None).contains(r"ü\u{202e}1"));
     }
 
     #[test]

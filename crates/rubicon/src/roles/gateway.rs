@@ -1,20 +1,29 @@
 //! Starts a gateway process.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use futures::future::join_all;
-use rubicon_client::Client;
+use rubicon_client::{Client, Verifier};
 use rubicon_gateway::{Gateway, GatewayConfig};
 use rubicon_node::{MembersFile, NodeSetup, Service, save_changes};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Membership, Role, Topology};
 use tokio::{sync::watch, time::timeout};
 
-use crate::checkpoint_file::load_checkpoint;
+use crate::checkpoint_file::{find_conflict, load_checkpoint, save_new_epochs};
 
 /// Beside the gateway's configuration.
 const FORK_FILE: &str = "fork_evidence";
+/// Also there. Unlike the host's `checkpoint.json`, it has a recovery even if the members never changed.
+const EPOCHS_FILE: &str = "known_epochs.json";
 /// How long a gateway waits for a master block before it looks for new collators, and then for their answers.
 const DISCOVERY_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -28,6 +37,10 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
     let gateway = Gateway::new(setup.describe_chain(), config)?;
     let checkpoint_path = setup.get_checkpoint_path();
     load_checkpoint(gateway.client().verifier(), &checkpoint_path)?;
+    let epochs_path = setup.config_path.with_file_name(EPOCHS_FILE);
+    load_checkpoint(gateway.client().verifier(), &epochs_path)?;
+    let saving = keep_epochs(gateway.client().verifier().clone(), epochs_path.clone());
+    runtime.spawn("known_epochs", saving);
     let (api, ready_gateway) = (gateway.acceptor().clone(), gateway.clone());
     let members_file = setup.create_members_file();
     let verifier = gateway.client().verifier().clone();
@@ -50,6 +63,13 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         setup.entry().api_url.clone(),
     );
     runtime.spawn("discover_collators", discovery);
+    let (conflict_sender, conflict) = watch::channel(None);
+    let comparison = report_conflicts(
+        gateway.client().clone(),
+        [epochs_path, setup.get_checkpoint_path()],
+        conflict_sender,
+    );
+    runtime.spawn("report_conflicts", comparison);
     let task = async move {
         tokio::select! {
             () = gateway.serve(listener) => {}
@@ -58,7 +78,11 @@ pub fn start_gateway(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         }
         Ok(())
     };
-    Ok(Service::new(task, move || ready_gateway.check_readiness()).with_api(api))
+    let check_readiness = move || {
+        (ready_gateway.check_readiness())
+            .map_err(|reason| conflict.borrow().clone().unwrap_or(reason))
+    };
+    Ok(Service::new(task, check_readiness).with_api(api))
 }
 
 /// Applies each later membership to `topology`. The first that differs from the genesis always counts
@@ -105,4 +129,51 @@ async fn discover_collators(
         let calls = join_all(urls.map(|url| client.discover_collators(url)));
         let _ = timeout(DISCOVERY_TIMEOUT, calls).await;
     }
+}
+
+/// While no master block arrives, sets `conflict` if the collators have other epochs than `client`.
+async fn report_conflicts(
+    client: Client,
+    [epochs_path, checkpoint_path]: [PathBuf; 2],
+    conflict: watch::Sender<Option<String>>,
+) {
+    let mut summaries = client.watch_routing();
+    loop {
+        while let Ok(Ok(())) = timeout(DISCOVERY_TIMEOUT, summaries.changed()).await {
+            conflict.send_replace(None);
+        }
+        let reason = find_conflict(&client).await.map(|conflict| {
+            format!(
+                "{conflict}, stop this gateway, delete {} and any {}, and start it again",
+                epochs_path.display(),
+                checkpoint_path.display()
+            )
+        });
+        if conflict.send_replace(reason.clone()) != reason
+            && let Some(reason) = reason
+        {
+            tracing::error!(reason, "cannot follow the master chain");
+        }
+    }
+}
+
+/// Saves the epochs to `path` once they include a recovery or an upgrade.
+async fn keep_epochs(verifier: Verifier, path: PathBuf) {
+    let has_warned = AtomicBool::new(false);
+    let save = || {
+        if verifier.finality().iter_restart_epochs().count() == 1 {
+            return true;
+        }
+        let outcome = rubicon_node::save_epochs(verifier.finality(), &path);
+        if let Err(error) = &outcome
+            && !has_warned.swap(true, Ordering::Relaxed)
+        {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "the epochs are not saved for a restart"
+            );
+        }
+        outcome.is_ok()
+    };
+    match save_new_epochs(&verifier, save).await {}
 }

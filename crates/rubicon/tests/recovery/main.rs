@@ -9,6 +9,7 @@ mod known_issues;
 mod loss;
 mod replaced_collators;
 mod resends;
+mod saved_recoveries;
 mod sources;
 mod undone_epochs;
 
