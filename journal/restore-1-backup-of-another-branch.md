@@ -11,3 +11,6 @@
 **Cost.** It reads both master streams once more. Such a backup is refused whole, including its blocks before the fork. A plain file copy is not checked.
 
 **Test.** `backup_of_another_branch_is_refused`, which failed without the fix.
+
+**Later.** If the abandoned branch's backup was restored first, the kept branch's was refused. If the last recovery hides the archive's branch and its outages match the backup's, that backup's master blocks now go to
+the recovery's directory (`backup_of_the_kept_branch_is_restored_beside_an_abandoned_one`).

@@ -102,8 +102,7 @@ impl<A: Application> ArchiveReader<A> {
     pub(crate) async fn read_abandoned_height(&self, epoch: u32) -> Result<Option<u64>> {
         let mut heights = Vec::new();
         for later_epoch in self.list_restart_epochs(|other| other > epoch) {
-            let names = (self.archive().list_objects(&format_directory(later_epoch))).await?;
-            heights.extend(names.iter().filter_map(|name| name.parse::<u64>().ok()));
+            heights.extend(self.archive().list_abandoned_heights(later_epoch).await?);
         }
         Ok(heights.into_iter().min())
     }
@@ -197,6 +196,12 @@ impl<A: Application> ArchiveReader<A> {
 }
 
 impl Archive {
+    /// The heights from which the recovery `epoch` hides the master blocks of the earlier directories.
+    pub(crate) async fn list_abandoned_heights(&self, epoch: u32) -> Result<Vec<u64>> {
+        let names = self.list_objects(&format_directory(epoch)).await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok()).collect())
+    }
+
     /// The stream and first height of each directory of master blocks in `epoch`, newest first.
     pub(crate) async fn list_master_directories(&self, epoch: u32) -> Result<Vec<(Stream, u64)>> {
         let stream = Stream::new(self, epoch, MASTER_STREAM);

@@ -1,6 +1,9 @@
 //! Adds the objects of a backup to an archive, without replacing an intact one.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -13,9 +16,11 @@ use crate::{
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::decode_object,
+    reader::format_epoch_start_name,
     shard_blocks::ShardObject,
     stream::{
-        ObjectName, Stream, StreamObject, StreamReader, UNIQUE_DIRECTORY, parse_epoch_directory,
+        ObjectName, Stream, StreamObject, StreamReader, UNIQUE_DIRECTORY, format_epoch_directory,
+        parse_epoch_directory,
     },
 };
 
@@ -36,7 +41,7 @@ fn parse_epoch(name: &str) -> Option<u32> {
 
 impl Archive {
     /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
-    /// is missing or older here. It writes nothing if `backup` holds another branch, or a start
+    /// is missing or older here. It writes nothing if `backup` holds another branch than the kept one, or a start
     /// that would drop blocks which only this archive has, unless that is among `applied_starts`.
     /// An object whose name or heights are taken here gets a unique name. Idempotent.
     pub async fn restore_backup(
@@ -53,13 +58,20 @@ impl Archive {
             self.compare_epoch_start(backup, name, applied_starts)
                 .await?;
         }
+        let mut recoveries = BTreeMap::new();
         for epoch in BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch(name))) {
-            self.compare_master_blocks(backup, epoch).await?;
+            match self.compare_master_blocks(backup, epoch).await {
+                Err(error @ ArchiveError::Conflict(_)) => {
+                    let recovery = self.find_recovery_onto(backup, epoch).await?;
+                    recoveries.insert(epoch, recovery.ok_or(error)?);
+                }
+                result => result?,
+            }
         }
         let mut report = RestoreReport::default();
         // The markers sort after the objects that they claim.
         for name in names {
-            match self.restore_object(backup, &name).await {
+            match self.restore_object(backup, &name, &recoveries).await {
                 Ok(Some(true)) => report.added_count += 1,
                 Ok(Some(false)) => report.existing_count += 1,
                 Ok(None) => {}
@@ -179,8 +191,47 @@ impl Archive {
         divergence.map_or(Ok(()), |height| Err(create_conflict(height)))
     }
 
-    /// Returns whether the object was written, or `None` if `name` is not part of the history.
-    async fn restore_object(&self, backup: &Self, name: &str) -> Result<Option<bool>> {
+    /// The start of the newest directory's recovery, if that has hidden this archive's branch of
+    /// `epoch`, and its outages show that it kept the branch of `backup`.
+    async fn find_recovery_onto(&self, backup: &Self, epoch: u32) -> Result<Option<EpochStart>> {
+        let directories = backup.list_master_directories(epoch).await?;
+        let (Some((recovery_epoch, kept)), Some(other)) = (
+            self.read_newest_state()
+                .await?
+                .filter(|(number, _)| *number > epoch),
+            read_nearest_state(&directories, u64::MAX).await?,
+        ) else {
+            return Ok(None);
+        };
+        let name = format_epoch_start_name(recovery_epoch);
+        let approved = ignore_invalid(self.read_value::<ApprovedEpochStart>(&name).await)?;
+        let is_hidden = !self
+            .list_abandoned_heights(recovery_epoch)
+            .await?
+            .is_empty();
+        Ok(approved.map(|approved| approved.start).filter(|start| {
+            let height = other.height.min(start.parent_height);
+            // The last outage of the backup's branch tells it from any other.
+            let resumption =
+                (other.outages.iter_resumptions()).rfind(|(first, _)| *first <= height);
+            is_hidden
+                && kept.height >= height
+                && (kept.outages).covers_height(resumption.map_or(0, |(first, _)| first))
+                && kept
+                    .outages
+                    .find_divergence(&other.outages, height)
+                    .is_none()
+        }))
+    }
+
+    /// Returns whether the object was written, or `None` if `name` is not part of the history. The master
+    /// blocks of an epoch in `recoveries` go to the directory of that recovery, since it hides their own.
+    async fn restore_object(
+        &self,
+        backup: &Self,
+        name: &str,
+        recoveries: &BTreeMap<u32, EpochStart>,
+    ) -> Result<Option<bool>> {
         let mut components = Vec::from_iter(name.split('/'));
         if let ["progress", archiver_name] = components[..] {
             let own = ignore_invalid(self.read_marker(archiver_name).await)?;
@@ -199,7 +250,14 @@ impl Archive {
         let Some(bytes) = backup.get_object(name).await? else {
             return Ok(None);
         };
-        if ignore_invalid(self.get_object(name).await)?.as_ref() == Some(&bytes) {
+        let recovery = (recoveries.get(&epoch)).filter(|_| components[1] == MASTER_STREAM);
+        let epoch = recovery.map_or(epoch, |start| start.config.epoch);
+        let own_name = format!(
+            "{}/{}",
+            format_epoch_directory(epoch),
+            components[1..].join("/")
+        );
+        if ignore_invalid(self.get_object(&own_name).await)?.as_ref() == Some(&bytes) {
             return Ok(Some(false));
         }
         components.retain(|component| *component != UNIQUE_DIRECTORY);
@@ -209,6 +267,9 @@ impl Archive {
             (["abandoned", _], _) => self.create_object(name, bytes).await,
             ([_, "snapshots", _], _) => self.copy_value::<Vec<u8>>(name, bytes).await,
             ([MASTER_STREAM, _, _], Some(object_name)) => {
+                if recovery.is_some_and(|start| object_name.first_height > start.parent_height) {
+                    return Ok(None);
+                }
                 let stream = Stream::new(self, epoch, MASTER_STREAM);
                 stream
                     .copy_object::<MasterObject>(name, &object_name, bytes)

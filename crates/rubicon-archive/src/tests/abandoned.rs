@@ -110,3 +110,49 @@ async fn marker_is_rewound_below_the_blocks_that_ancestor_times_drop() {
         .unwrap();
     assert_eq!(reader.read_progress().await, Ok(vec![4]));
 }
+
+#[tokio::test]
+async fn backup_of_the_kept_branch_is_restored_beside_an_abandoned_one() {
+    let [reader, kept_backup, other_backup] = [(); 3].map(|()| create_reader());
+    let (verifier, genesis_state) = (reader.verifier(), MasterState::genesis(reader.genesis()));
+    let original = extend_chain(verifier, &genesis_state, 600, 14);
+    let [abandoned, other] = [3_600, 4_800].map(|interval_ms| {
+        let fork = extend_chain(
+            verifier,
+            original[3].state.as_ref().unwrap(),
+            interval_ms,
+            5,
+        );
+        [&original[..4], &fork].concat()
+    });
+    append_blocks(&reader, 1, &abandoned).await.unwrap();
+    append_blocks(&other_backup, 1, &other).await.unwrap();
+    // The recovery drops the end of the backup's second object, and its third.
+    for range in [0..6, 6..12, 12..14] {
+        append_blocks(&kept_backup, 1, &original[range])
+            .await
+            .unwrap();
+    }
+    add_recovery(&reader, &original[9], Vec::new());
+    reader.write_epoch_starts(0).await.unwrap();
+    let recovered = extend_chain(verifier, original[9].state.as_ref().unwrap(), 600, 5);
+    append_blocks(&reader, 2, &recovered).await.unwrap();
+    (reader
+        .mark_abandoned_blocks(verifier.latest_epoch(), &&recovered[..])
+        .await)
+        .unwrap();
+
+    let archive = reader.archive();
+    assert!(
+        archive
+            .restore_backup(other_backup.archive(), &[])
+            .await
+            .is_err()
+    );
+    for is_first in [true, false] {
+        let report = archive.restore_backup(kept_backup.archive(), &[]).await;
+        assert_eq!(report.unwrap().added_count > 0, is_first);
+    }
+    let reader = reader.clone_without_cache();
+    assert_blocks_stored(&reader, &[&original[..10], &recovered].concat()).await;
+}
