@@ -22,7 +22,16 @@ an agreeing quorum, and now have one.
 Those five rows cannot start by themselves: `[x, x, x + D]` with one validator down is also what two clocks that are `D` behind produce. They start after `confirm-clock`, which
 `confirmed_clock_starts_although_one_validator_is_down_and_another_disagrees` asserts. `quorum_of_right_clocks_starts_whatever_the_others_answer` asserts progress within the fault model.
 
-**No fix.** If a quorum reboots with the same plausible error, nothing on those hosts contradicts it, unless [another process kept running](core-3-running-clocks-ignored.md). The responses are
-then those of a shorter stop with right clocks, which must resume. The later correction looks like a wrong step, which chain time must not follow.
+**No fix** exists if a quorum reboots with the same plausible error, unless [another process kept running](core-3-running-clocks-ignored.md). Take two runs:
+
+- In A, all hosts lose power for 6 s and have right clocks. The chain must resume within 5 s (P4), and then executes some payment `p` that expires at `e`.
+- In B, the stop lasts `D` longer and ends after `e`, every clock is `D` behind, and the client resends the same `p`.
+
+Each process has the same disk, clock readings and messages in both, so B executes `p` after its expiry. That holds for every `p`, which rules out skipping ahead by a payment's longest lifetime, or waiting that long.
+The later correction looks like a wrong step, which chain time must not follow. Only an outside statement of the time helps, and requiring one after every reboot gives up P4.
+
+**Attempt.** A rebooted validator proposed no time without `confirm-clock` or a running clock. The expired payment no longer executed, but neither did any other: the chain stayed stopped after a power loss
+with right clocks, and `power_loss_right_after_an_answer_keeps_the_payment` timed out. The kernel's flag for a synchronized clock was not tried. It would stop every chain whose time server is down, and
+trusts one that is wrong. `expired_payment_stays_void_after_a_reboot_with_slow_clocks` is expected to fail.
 
 **Tests.** `recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock`, `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.

@@ -35,6 +35,7 @@ async fn chown_after_a_crash_keeps_the_directory_complete() {
         take_file_incompleteness(&runtime, directory.path()).await
     };
     assert!(!is_incomplete_after("true").await);
+    assert!(is_incomplete_after("cp -a data backup && cp -a backup/. data").await);
     assert!(
         !is_incomplete_after("chown -R $(id -u) data").await,
         "chown -R after a crash makes the directory incomplete"

@@ -1,0 +1,11 @@
+# known-22: a Byzantine leader can delay blocks during its term (open)
+
+**Found by** the project's own review.
+
+**Cause.** A validator can only prove an omission with a standalone certificate, which exists 400 ms after the tick, and it gives the leader a tick to include that. Until then, a leader that ignores
+a block looks the same as one from which the owner has withheld the header.
+
+**Considered, not implemented.** A shorter duty would let any owner end the term of an honest leader that is busy. Validators could also apply the leader's own rule of resignation to it. That would pass
+`leader_that_delays_every_block_is_replaced`, but a Byzantine leader would split its blocks or omit shards instead, for the same delay. Validators that disagree on the median would also nullify one at a time, which stalls an honest term.
+
+**Tests,** expected to fail: that one, and `leader_that_omits_a_shard_is_replaced` of the simulation.
