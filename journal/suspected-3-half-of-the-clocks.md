@@ -30,7 +30,7 @@ Those five rows cannot start by themselves: `[x, x, x + D]` with one validator d
 Each process has the same disk, clock readings and messages in both, so B executes `p` after its expiry. That holds for every `p`, which rules out skipping ahead by a payment's longest lifetime, or waiting that long.
 The later correction looks like a wrong step, which chain time must not follow. Only an outside statement of the time helps, and requiring one after every reboot gives up P4.
 
-**Attempt.** A rebooted validator proposed no time without `confirm-clock` or a running clock. The expired payment no longer executed, but neither did any other: the chain stayed stopped after a power loss
+**Attempt.** A rebooted validator proposed no time without `confirm-clock` or a running clock. No payment then executed at all: the chain stayed stopped after a power loss
 with right clocks, and `power_loss_right_after_an_answer_keeps_the_payment` timed out. The kernel's flag for a synchronized clock was not tried. It would stop every chain whose time server is down, and
 trusts one that is wrong. `expired_payment_stays_void_after_a_reboot_with_slow_clocks` is expected to fail.
 
