@@ -181,7 +181,8 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         inbound_caches_bytes: (0..3)
             .map(|_| [1_000, 10_000, DEFAULT_INBOUND_CACHE_BYTES][rng.random_range(0..3)])
             .collect(),
-        recent_block_count: 0,
+        // Without it, pruning starts within a seed's short run.
+        recent_block_count: (seed / 10 % 2) as usize * rubicon_replica::RECENT_BLOCK_COUNT,
         disk_budgets_bytes: budgets.choose(&mut rng).cloned().unwrap_or_default(),
     };
     // The tiny limits are sized for plain messages.
