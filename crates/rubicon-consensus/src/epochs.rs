@@ -267,6 +267,10 @@ fn select_peer(chain: &CommittedChain, is_candidate: impl Fn(Role) -> bool) -> O
 }
 
 async fn fetch_starts(chain: Arc<Chain>, peer: NodeId) {
+    // An outdated log ends with an epoch whose keys may be retired, and in the hands of `peer`.
+    let epochs = &chain.epochs;
+    let install = || install_epoch_starts(&chain, &epochs.trusted_starts);
+    epochs.trusted_starts_check.get_or_init(install).await;
     let known_epoch = chain.epochs.verified.latest_epoch().number();
     let starts: Vec<_> = request_peer(&chain, peer, EpochRequest::Starts { known_epoch }).await;
     // With the epoch's last block, a validator can skip the recovery query of the next epoch.

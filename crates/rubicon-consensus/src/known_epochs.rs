@@ -4,7 +4,7 @@ use rubicon_master::FinalityVerifier;
 use rubicon_types::{
     ApprovedEpochStart, BaseConfig, Genesis, PROTOCOL_VERSION, StartReason, is_test_version,
 };
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, OnceCell, watch};
 
 pub(crate) struct KnownEpochs {
     /// The epochs up to the one in which the process runs.
@@ -17,6 +17,10 @@ pub(crate) struct KnownEpochs {
     pub is_restart_due: watch::Sender<bool>,
     /// Why this program cannot run the next epoch, once a quorum has started such a one.
     pub upgrade_reason: watch::Sender<Option<String>>,
+    /// The unverified starts of the host's checkpoint, which precede those from any peer.
+    pub trusted_starts: Vec<ApprovedEpochStart>,
+    /// Set once they have been installed or refused.
+    pub trusted_starts_check: OnceCell<()>,
     supports_test_version: bool,
 }
 
@@ -31,6 +35,8 @@ impl KnownEpochs {
             new_start: Notify::new(),
             is_restart_due: watch::Sender::new(false),
             upgrade_reason: watch::Sender::new(None),
+            trusted_starts: Vec::new(),
+            trusted_starts_check: OnceCell::new(),
             supports_test_version,
         }
     }

@@ -82,6 +82,8 @@ pub struct MasterParts {
     pub genesis: Arc<Genesis>,
     /// Whether this process can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
     pub supports_test_version: bool,
+    /// Unverified epoch starts that take precedence over those from peers.
+    pub trusted_starts: Vec<rubicon_types::ApprovedEpochStart>,
 }
 
 /// Recovers the chain from `records`, as listed by [`Store::open`], and follows it.
@@ -181,7 +183,8 @@ async fn recover_chain(
         }
         None => FinalityVerifier::new(&parts.genesis),
     };
-    let epochs = KnownEpochs::new(&parts.genesis, finality, parts.supports_test_version);
+    let mut epochs = KnownEpochs::new(&parts.genesis, finality, parts.supports_test_version);
+    epochs.trusted_starts = parts.trusted_starts;
     let chain = CommittedChain::recover(
         parts.runtime,
         parts.network,

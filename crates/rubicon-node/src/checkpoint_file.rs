@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{ApprovedEpochStart, Checkpoint};
 
@@ -38,15 +38,60 @@ pub fn save_checkpoint(finality: &FinalityVerifier, path: &Path) -> Result<()> {
 }
 
 /// Writes the epochs of `finality` to `path`, unless it has them or there is only that of the genesis.
+/// Fails if the file has an epoch that conflicts with them.
 pub fn save_epochs(finality: &FinalityVerifier, path: &Path) -> Result<()> {
     let checkpoint = finality.create_checkpoint();
-    let is_current = |stored: Checkpoint| {
-        stored.epoch > checkpoint.epoch || stored.epoch_id == checkpoint.epoch_id
-    };
-    if checkpoint.epoch_starts.is_empty() || files::read_json(path).is_ok_and(is_current) {
+    if checkpoint.epoch_starts.is_empty() {
         return Ok(());
+    }
+    if let Ok(stored) = files::read_json::<Checkpoint>(path) {
+        if stored.epoch > checkpoint.epoch || stored.epoch_id == checkpoint.epoch_id {
+            return Ok(());
+        }
+        // Retired keys may have signed the epochs of `finality`.
+        let is_extended =
+            (finality.get_epoch(stored.epoch)).is_some_and(|epoch| epoch.id == stored.epoch_id);
+        ensure!(
+            is_extended || stored.chain_id != checkpoint.chain_id,
+            "epoch {} of {} is not that of this process; delete the file only if a recovery has replaced that epoch",
+            stored.epoch,
+            path.display()
+        );
     }
     let text = serde_json::to_string_pretty(&checkpoint)?;
     rubicon_api::write_atomically(path, |writer| writeln!(writer, "{text}"))
         .with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::SecretKey;
+
+    use super::*;
+    use crate::membership_refresh::tests::{create_genesis, create_recovery_start};
+
+    #[test]
+    fn checkpoint_is_extended_but_not_replaced_by_conflicting_epochs() {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("checkpoint.json");
+        let [retired, current, forged] = [1, 2, 3].map(|byte| SecretKey::from_seed(&[byte; 32]));
+        let save_chain = |successors: &[&SecretKey]| {
+            let (finality, mut signer) =
+                (FinalityVerifier::new(&create_genesis(&retired)), &retired);
+            for successor in successors {
+                let start = create_recovery_start(finality.latest_epoch(), signer, successor);
+                finality.add_epoch_starts(&[start]).unwrap();
+                signer = successor;
+            }
+            save_epochs(&finality, &path)
+        };
+        save_chain(&[&current]).unwrap();
+        let trusted_starts = read_checkpoint_starts(&path);
+        for forged_chain in [&[&forged][..], &[&forged, &forged]] {
+            assert!(save_chain(forged_chain).is_err());
+            assert_eq!(read_checkpoint_starts(&path), trusted_starts);
+        }
+        save_chain(&[&current, &current]).unwrap();
+        assert_eq!(read_checkpoint_starts(&path).len(), 2);
+    }
 }

@@ -77,7 +77,7 @@ pub(crate) async fn refresh_membership(
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use rubicon_types::{
         ApprovedEpochStart, EpochConfig, EpochStart, GenesisShard, SecretKey, ShardAssignment,
         StartReason,
@@ -100,15 +100,37 @@ mod tests {
         }
     }
 
+    pub fn create_genesis(validator: &SecretKey) -> Genesis {
+        Genesis {
+            name: "test".into(),
+            is_test_chain: true,
+            config: create_config(1, validator),
+            shards: vec![GenesisShard::default()],
+        }
+    }
+
+    /// The start after `previous`, whose only validator `signer` hands over to `successor`.
+    pub fn create_recovery_start(
+        previous: &Epoch,
+        signer: &SecretKey,
+        successor: &SecretKey,
+    ) -> ApprovedEpochStart {
+        let start = EpochStart {
+            previous_id: previous.id,
+            reason: StartReason::Recovery,
+            config: Arc::new(create_config(previous.number() + 1, successor)),
+            parent_height: previous.parent_height + PARENT_HEIGHT,
+            parent_hash: Hash::ZERO,
+            dropped_blocks: Vec::new(),
+        };
+        let approvals = vec![start.approve(0, signer)];
+        ApprovedEpochStart::new(start, approvals)
+    }
+
     #[test]
     fn process_without_its_log_trusts_only_blocks_of_the_validators_that_it_knows() {
         let [retired, current, forged] = [1, 2, 3].map(|byte| SecretKey::from_seed(&[byte; 32]));
-        let genesis = Genesis {
-            name: "test".into(),
-            is_test_chain: true,
-            config: create_config(1, &retired),
-            shards: vec![GenesisShard::default()],
-        };
+        let genesis = create_genesis(&retired);
         let known = Membership::new(&create_config(2, &current));
         for (key, height, expected) in [
             (&current, PARENT_HEIGHT + 1, true),
@@ -117,16 +139,7 @@ mod tests {
         ] {
             let (verifier, epoch) = (FinalityVerifier::new(&genesis), genesis.first_epoch());
             assert!(!is_trusted(height, &verifier, &epoch, Some(&known)));
-            let start = EpochStart {
-                previous_id: epoch.id,
-                reason: StartReason::Recovery,
-                config: Arc::new(create_config(2, key)),
-                parent_height: PARENT_HEIGHT,
-                parent_hash: Hash::ZERO,
-                dropped_blocks: Vec::new(),
-            };
-            let approvals = vec![start.approve(0, &retired)];
-            (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
+            (verifier.add_epoch_starts(&[create_recovery_start(&epoch, &retired, key)])).unwrap();
             assert_eq!(
                 is_trusted(height, &verifier, &epoch, Some(&known)),
                 expected

@@ -103,6 +103,7 @@ impl<A: Application> Node<A> {
             network: network.clone(),
             genesis: genesis.clone(),
             supports_test_version: parts.supports_test_version,
+            trusted_starts: parts.trusted_starts,
         };
         let master = if matches!(
             role,

@@ -17,9 +17,9 @@ impl Cluster {
         self.lock_machine(id).supports_test_version = is_supported;
     }
 
-    /// Saves the epochs that the running node `id` knows where a loss of its disk does not reach them.
-    pub fn save_checkpoint(&self, id: NodeId) {
-        let node = self.get_node(id).expect("the node is running");
+    /// Saves the epochs that the running node `source` knows for `id`, where a loss of its disk does not reach them.
+    pub fn copy_checkpoint(&self, source: NodeId, id: NodeId) {
+        let node = self.get_node(source).expect("the node is running");
         self.lock_machine(id).trusted_starts = node.master.finality().list_epoch_starts();
     }
 

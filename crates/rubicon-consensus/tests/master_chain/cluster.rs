@@ -289,6 +289,7 @@ impl Cluster {
         let role = topology.nodes[node].role;
         let optional_store = (role != Role::Gateway).then(|| store.clone());
         let parts = MasterParts {
+            trusted_starts: Vec::new(),
             runtime: runtime.clone(),
             network: network.clone(),
             genesis,

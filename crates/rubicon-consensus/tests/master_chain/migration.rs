@@ -318,6 +318,7 @@ fn joining_validator_with_an_empty_log_learns_the_migration_from_its_peers() {
         let (store, records) =
             Store::open(runtime.clone(), disk, chain_id, StoreConfig::default()).unwrap();
         let parts = MasterParts {
+            trusted_starts: Vec::new(),
             runtime,
             network,
             genesis,

@@ -164,5 +164,5 @@ fn false_batches_of_one_provider_do_not_spoil_a_download() {
 #[test]
 #[should_panic(expected = "all nodes have the same epochs: EpochError { epoch: 2")]
 fn wiped_replica_without_a_checkpoint_refuses_retired_keys() {
-    crate::retired_keys::send_forged_start_to_a_wiped_replica(false);
+    crate::retired_keys::send_forged_start(crate::retired_keys::Restart::Wiped);
 }
