@@ -7,7 +7,7 @@
 | 10 s or 15 s to resume | After the last fault, every seed resumed within 5 s | 5 s |
 | 15 s with a validator and a collator down | 8 seeds took 5.2 s to over 9.8 s: [checks-2](checks-2-silent-validator-and-owner.md) | Unchanged, with two expected failures |
 | A double vote after a device rollback | A script shows it. No surviving process knows the first vote, so only a counter outside the device could prevent it | Unchanged, with an expected failure |
-| 8 false `pruned` answers | 5 seeds had one: [checks-3](checks-3-open.md) | Unchanged, with an expected failure |
+| 8 false `pruned` answers | 5 seeds had one: [checks-3](checks-3-pruned-while-a-holder-is-down.md) | Unchanged, with an expected failure |
 | Settlements proved from the simulation's history | Not run: the simulation has no indexer, which answers these on a real chain | Unchanged |
 | 120 s after a flood | The longest wait was 7.3 s. The flooder's own messages queue behind its flood, so requiring its prompt failback was wrong | Blocks within 5 s of the flood's end, and 30 s for the rest |
 | No protocol version 2 | Passes | A tenth of the seeds use version 2, and a fifth version 3 |

@@ -15,4 +15,7 @@ A collator that has just installed a snapshot still lacks the blocks before it; 
 
 **Test.** `recent_result_survives_pruning`, which now also restarts both collators. The other scenarios set `recent_block_count` to 0, which is the behaviour with an indexer.
 
-**Open.** Results beyond those limits still read `pruned`; reading their blocks from the archive was not tried. Verifiers keep no such blocks. In a rerun of the recorded faults, 7 of 892 results were still `pruned`, after one collator was restored from a backup and the other wiped.
+**Second fix.** Without an archive, only the free space limits those blocks. With one, a collator reads a block of the last three minutes from the archiver, together with its master block.
+The tests are `recent_block_survives_a_load_of_many_budgets` and `recent_block_survives_pruning_beyond_two_budgets`.
+
+**Open.** Without an archive, results still read `pruned` if the disk is nearly full or both collators lose their disks. The archive cannot supply a block whose master block it has reduced, which needs every shard to be idle.

@@ -162,7 +162,7 @@ impl<A: Application> Admission<A> {
         // A credit runs after its debit, so this covers the windows of the senders' shards.
         let lowest_height = newest_height.saturating_sub(2 * WINDOW_BLOCKS);
         let mut search = SettlementSearch::new(credits.clone(), lowest_height, newest_height);
-        let mut master_heights = BTreeMap::new();
+        let (mut master_heights, mut read_error) = (BTreeMap::new(), EvidenceError::Pruned(shard));
         let proof = loop {
             let step = match search.next_height() {
                 0 => search.add_block(
@@ -172,7 +172,8 @@ impl<A: Application> Admission<A> {
                 ),
                 height => match self.read_block(height).await {
                     // The search may have gone further back than the proof needs.
-                    Err(EvidenceError::Pruned(_)) if height < newest_height => {
+                    Err(error) if height < newest_height => {
+                        read_error = error;
                         search = SettlementSearch::new(credits.clone(), height + 1, newest_height);
                         SearchStep::Continue
                     }
@@ -187,7 +188,7 @@ impl<A: Application> Admission<A> {
                 SearchStep::Continue => {}
                 SearchStep::Found(proof) => break proof,
                 SearchStep::Incomplete => return Err(EvidenceError::Incomplete(shard)),
-                SearchStep::Pruned => return Err(EvidenceError::Pruned(shard)),
+                SearchStep::Pruned => return Err(read_error),
             }
         };
         let header = &proof.blocks.last().expect("a proof has a block").header;

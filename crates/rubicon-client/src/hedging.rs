@@ -65,7 +65,7 @@ pub(crate) async fn call_for_best<T, D: Ord, F: Future<Output = Result<Response<
 ) -> Result<T, ClientError> {
     repeat_attempts(servers, || async {
         let (mut calls, mut failure) = (HedgedCalls::new(servers, &call), describe_silence());
-        let mut incomplete = Vec::new();
+        let (mut incomplete, mut refusal_count) = (Vec::new(), 0);
         loop {
             let silence_timeout = match (incomplete.is_empty(), failure.is_retryable()) {
                 (true, true) => READ_TIMEOUT,
@@ -76,9 +76,21 @@ pub(crate) async fn call_for_best<T, D: Ord, F: Future<Output = Result<Response<
                     None => return Ok(response.into_inner()),
                     Some(_) => incomplete.push(response.into_inner()),
                 },
-                Some(Err(status)) if failure.is_retryable() => failure = status.into(),
-                Some(Err(_)) => {}
+                Some(Err(status)) => {
+                    let error = ClientError::from(status);
+                    refusal_count += usize::from(!error.is_retryable());
+                    if failure.is_retryable() {
+                        failure = error;
+                    }
+                }
                 None => {
+                    // A server that has not answered may have what another one lacks.
+                    if failure.code == Code::OutOfRange
+                        && failure.resume_point.is_none()
+                        && refusal_count < servers.len()
+                    {
+                        failure = describe_silence();
+                    }
                     return incomplete
                         .into_iter()
                         .min_by_key(&measure_deficit)

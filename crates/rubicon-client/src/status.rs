@@ -286,11 +286,11 @@ impl StatusQuery<'_> {
         min_height: u64,
     ) -> Search {
         let mut calls = HedgedCalls::new(&servers, |stub| self.ask_server(stub, shard, min_height));
-        let (mut highest, mut failure) = (None, describe_silence());
+        let (mut reports, mut failure) = (Vec::new(), describe_silence());
         while let Some(outcome) = calls.receive_outcome(EVIDENCE_TIMEOUT).await {
             match outcome {
                 Ok(Ok(decision)) => return Ok(decision),
-                Ok(Err(report)) => highest = highest.max(Some(report)),
+                Ok(Err(report)) => reports.push(report),
                 Err(error) => failure = error,
             }
         }
@@ -298,7 +298,15 @@ impl StatusQuery<'_> {
         if failure.code != Code::ResourceExhausted {
             failure.code = Code::Unavailable;
         }
-        Err(highest.ok_or(failure))
+        // A server that has not answered may have what the others have pruned.
+        let is_definite =
+            |report: &&Report| **report != Report::Pruned || reports.len() == servers.len();
+        Err(reports
+            .iter()
+            .max()
+            .filter(is_definite)
+            .copied()
+            .ok_or(failure))
     }
 
     async fn ask_server(

@@ -1,4 +1,4 @@
-//! Runs in an archiver, and answers replicas that find a master block or a slice on no other replica.
+//! Runs in an archiver, and answers replicas that find a block or a slice on no other replica.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use rubicon_types::{decode, encode};
 
 use crate::{
     master_blocks::collect_master_blocks,
-    protocol::{CompactSlice, Request, Response},
+    protocol::{ArchivedBlock, CompactSlice, Request, Response},
 };
 
 /// The cached objects are dropped after this long without a request.
@@ -80,6 +80,21 @@ async fn answer_request<A: Application>(
             let block = log_failure(reader.read_shard_block(header).await)??;
             let slice = CompactSlice::from_block::<A>(&block, destination)?;
             Some(encode(&Response::Found(slice)))
+        }
+        Request::ArchivedBlock { shard, height } => {
+            let found = log_failure(reader.find_header(shard, height).await)?;
+            let Some((master_block, header)) = found.and_then(|(block, index)| {
+                Some((block.full.clone()?, block.headers[index].clone()))
+            }) else {
+                return Some(encode(&Response::<ArchivedBlock>::Absent));
+            };
+            let block = log_failure(reader.read_shard_block(&header).await)??;
+            let externals: Vec<&[u8]> = block.externals.iter().map(AsRef::as_ref).collect();
+            Some(encode(&Response::Found(ArchivedBlock {
+                master_block,
+                record: block.record.to_vec(),
+                externals: externals.concat(),
+            })))
         }
         _ => None,
     }

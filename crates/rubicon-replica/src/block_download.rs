@@ -1,12 +1,9 @@
 //! Fetching a final block from peers, and checking it against the master chain.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
-};
+use std::sync::Arc;
 
 use rubicon_engine::Application;
-use rubicon_master::{CertifiedHeader, compute_quorum};
+use rubicon_master::CertifiedHeader;
 use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
 use rubicon_types::{Hash, NodeId};
@@ -18,7 +15,7 @@ use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, ReadError, create_finality},
     peers::FetchError,
     prepared_block::PreparedBlock,
-    protocol::{BlockResponse, Request},
+    protocol::{ArchivedBlock, BlockResponse, Request},
 };
 
 /// What a peer sent as the final block `hash`.
@@ -40,8 +37,72 @@ impl<A: Application> BlockStore<A> {
             return Ok(block);
         }
         let fetch = self.fetch_block(Priority::Service, usize::MAX, height, None, &[]);
-        let (prepared, finality) = fetch.await?;
-        Ok(FinalBlock::new(&prepared, finality))
+        let error = match fetch.await {
+            Ok((prepared, finality)) => return Ok(FinalBlock::new(&prepared, finality)),
+            Err(error) => error,
+        };
+        // The proof of a settlement can reach back through two outcome windows.
+        let is_recent = height + 2 * self.process.recent_block_count as u64 > self.final_height();
+        if !(is_recent && self.process.has_archive && self.keeps_recent_data()) {
+            return Err(error);
+        }
+        (self.fetch_archived_block(height).await).map_err(|archive_error| match archive_error {
+            FetchError::Absent => error,
+            FetchError::Failed => ReadError::Unavailable,
+        })
+    }
+
+    /// Fetches the final block at `height` from an archiver, and logs its master block.
+    async fn fetch_archived_block(
+        self: &Arc<Self>,
+        height: u64,
+    ) -> Result<Arc<FinalBlock<A>>, FetchError> {
+        let (process, request) = (
+            &self.process,
+            Request::ArchivedBlock {
+                shard: self.id,
+                height,
+            },
+        );
+        let fetch = |peer| process.peers.try_request_from(peer, &request);
+        let verify = |archived: ArchivedBlock| async move {
+            let master_height = archived.master_block.block.height;
+            if !process.master.is_stored(master_height) {
+                process
+                    .master
+                    .import_block(archived.master_block)
+                    .await
+                    .then_some(())?;
+            }
+            let certified = self.find_final_header(master_height, height).await?;
+            let shard = self.clone();
+            let decode = move || {
+                let externals =
+                    A::decode_externals(&shard.process.chain_id, archived.externals.into());
+                (shard
+                    .engines
+                    .record_engine
+                    .decode_block(archived.record.into(), externals.ok()?))
+                .ok()
+            };
+            let block = process.runtime.compute(Priority::Service, decode).await?;
+            (block.header == certified.header).then(|| {
+                Arc::new(FinalBlock {
+                    block: Arc::new(block),
+                    finality: create_finality(master_height, &certified, 0),
+                })
+            })
+        };
+        let archivers = process.network.get_topology().list_archivers();
+        (process.peers)
+            .fetch_from_holders(
+                archivers.clone(),
+                &archivers,
+                HISTORY_TIMEOUT,
+                fetch,
+                verify,
+            )
+            .await
     }
 
     async fn fetch_block_from(
@@ -104,16 +165,7 @@ impl<A: Application> BlockStore<A> {
         known_batches: &[Arc<Batch<A>>],
     ) -> Result<(PreparedBlock<A>, Finality), ReadError> {
         let (peers, holders) = (&self.process.peers, self.get_holders());
-        let lacking_count = AtomicUsize::new(0);
-        let fetch = async |peer| {
-            let fetched = self
-                .fetch_block_from(peer, height, known, known_batches)
-                .await;
-            if holders.verifiers.contains_key(&peer) && matches!(fetched, Err(FetchError::Absent)) {
-                lacking_count.fetch_add(1, Ordering::Relaxed);
-            }
-            fetched.ok()
-        };
+        let fetch = |peer| self.fetch_block_from(peer, height, known, known_batches);
         let decode = |block: FetchedBlock<A>| async move {
             let batches = self.decode_batches(priority, block.batches).await?;
             let prepared = self.decode_block(
@@ -127,16 +179,14 @@ impl<A: Application> BlockStore<A> {
         };
         let mut providers = peers.rank_providers(&holders.block_providers);
         providers.truncate(peer_count);
-        let block = peers
-            .fetch_and_decode(providers, BLOCK_HEDGE_DELAY, &fetch, decode)
-            .await;
-        // An indexer makes a permanent gap of a pruned block, so an outage must not look like one.
-        block.ok_or(
-            match lacking_count.into_inner() >= compute_quorum(holders.verifiers.len()) {
-                true => ReadError::Pruned,
-                false => ReadError::Unavailable,
-            },
-        )
+        let block = peers.fetch_from_holders(
+            providers,
+            &holders.replicas,
+            BLOCK_HEDGE_DELAY,
+            fetch,
+            decode,
+        );
+        Ok(block.await?)
     }
 
     /// This shard's header at `height`, if master block `master_height` lists it.

@@ -14,6 +14,7 @@ use crate::{
     block_cache::{BlockCache, FinalBlock},
     context::ShardContext,
     engines::EngineSelector,
+    peers::FetchError,
     prepared_block::PreparedBlock,
     process::Process,
     protocol::ProvenSlice,
@@ -42,15 +43,24 @@ pub(crate) fn create_finality(
 /// A final block cannot be returned.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ReadError {
-    /// Neither this replica nor a reachable peer has the block, or the slices that it read.
-    #[error("no reachable replica has the block or its inbound slices; it has been pruned")]
+    /// No replica has the block, or the slices that it read.
+    #[error("no replica has the block or its inbound slices; it has been pruned")]
     Pruned,
-    /// The block's inbound slices did not arrive in time, or too few of its holders are reachable.
+    /// The block's inbound slices did not arrive in time, or a replica that may have the data does not answer.
     #[error("the block or its inbound slices are unavailable")]
     Unavailable,
     /// Re-planning the block gave other groups than its header commits to.
     #[error("re-planning the block failed: {0}")]
     Inconsistent(String),
+}
+
+impl From<FetchError> for ReadError {
+    fn from(error: FetchError) -> Self {
+        match error {
+            FetchError::Absent => Self::Pruned,
+            FetchError::Failed => Self::Unavailable,
+        }
+    }
 }
 
 /// One shard's blocks.

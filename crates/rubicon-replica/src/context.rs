@@ -87,6 +87,15 @@ impl ShardContext {
         self.process.peers.get_holders(self.id)
     }
 
+    /// Whether this is a collator that must serve proofs and traces alone, because no indexer has the shard.
+    pub fn keeps_recent_data(&self) -> bool {
+        let (process, topology) = (&self.process, self.process.network.get_topology());
+        let has_shard = |node| {
+            (topology.list_indexed_shards(node, process.genesis.shard_count())).contains(self.id)
+        };
+        !process.is_verifier() && !topology.iter().any(|(node, _)| has_shard(node))
+    }
+
     /// Reads this shard's entry in the latest final master state.
     pub fn read_master_entry<R>(&self, read: impl FnOnce(&ShardEntry) -> R) -> R {
         read(&self.process.master.watch_state().borrow().shards[self.id.index()])

@@ -49,13 +49,16 @@ pub(crate) async fn list_final_blocks(
         lag if lag > MAX_CATCH_UP_BLOCKS => 1,
         lag => lag,
     };
-    let lacks_several_blocks = block_count > 1
-        && !shard.status.borrow().is_synced
-        && !shard.log.has_block_at(final_height + 2);
-    let mut may_download = master_heights.start() < master_heights.end();
+    // A member that joins or leaves gets no batches from the owner.
+    let receives_batches = (process.get_placement())
+        .is_some_and(|placement| placement.current_shards.contains(shard.id));
+    let lacks_batches = (!receives_batches
+        || (block_count > 1 && !shard.status.borrow().is_synced))
+        && !shard.log.has_block_at(final_height + block_count.min(2));
+    let mut may_download = lacks_batches || master_heights.start() < master_heights.end();
     while master_heights.contains(&master_height) {
         // A peer names each block's master block, whereas a search costs a round trip for each missing one.
-        if (lacks_several_blocks || !process.master.is_stored(master_height))
+        if (lacks_batches || !process.master.is_stored(master_height))
             && std::mem::take(&mut may_download)
         {
             let blocks = download_final_blocks(

@@ -201,7 +201,7 @@ async fn keep_slices(
                     log.copy_block(height, header.hash()).await;
                     None
                 }
-                None => match fetch_slice(shard, header, destination).await {
+                None => match fetch_slice(shard, header, destination).await.ok() {
                     None if is_needed(destination) => {
                         fetch_archived_slice(shard, master_height, header, destination).await
                     }

@@ -191,6 +191,37 @@ impl Peers {
         (self.fetch_and_decode(peers, hedge_delay, fetch, accept)).await
     }
 
+    /// Like [`Self::fetch_and_decode`]. The error is [`FetchError::Absent`] only if every one of
+    /// `holders` has answered so: one that is down may have the last copy.
+    pub async fn fetch_from_holders<R, T, F, D>(
+        &self,
+        peers: Vec<NodeId>,
+        holders: &[NodeId],
+        hedge_delay: Duration,
+        fetch: impl Fn(NodeId) -> F,
+        decode: impl Fn(R) -> D,
+    ) -> Result<T, FetchError>
+    where
+        F: Future<Output = Result<R, FetchError>>,
+        D: Future<Output = Option<T>>,
+    {
+        let undecided = Mutex::new(holders.to_vec());
+        let fetch = async |peer| {
+            let result = fetch(peer).await;
+            if matches!(result, Err(FetchError::Absent)) {
+                undecided.lock().retain(|holder| *holder != peer);
+            }
+            result.ok()
+        };
+        let value = self
+            .fetch_and_decode(peers, hedge_delay, &fetch, decode)
+            .await;
+        value.ok_or(match undecided.into_inner().is_empty() {
+            true => FetchError::Absent,
+            false => FetchError::Failed,
+        })
+    }
+
     /// Like [`Self::fetch_hedged`], until `decode` accepts a response. No further peer is asked while
     /// it runs, because a slow local processor would then have to decode several copies.
     pub async fn fetch_and_decode<R, T, F, D>(

@@ -1,10 +1,12 @@
 //! The messages that replicas exchange. All are Borsh-encoded.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
-use rubicon_master::{OwnerFault, Vote};
+use rubicon_master::{FinalMasterBlock, OwnerFault, Vote};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
 
@@ -73,6 +75,13 @@ pub enum Request {
         /// The batches that the response should leave out.
         known_batches: Vec<BatchPrefix>,
     },
+    /// A final block, from an archiver: [`ArchivedBlock`].
+    ArchivedBlock {
+        /// The shard.
+        shard: ShardId,
+        /// The height.
+        height: u64,
+    },
 }
 
 /// The first bytes of a batch's hash. A collision only costs another request.
@@ -115,6 +124,17 @@ pub struct BlockResponse {
     pub master_height: u64,
     /// The block.
     pub body: BlockBody,
+}
+
+/// The response to [`Request::ArchivedBlock`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ArchivedBlock {
+    /// The master block that made the block final.
+    pub master_block: Arc<FinalMasterBlock>,
+    /// The commit record.
+    pub record: Vec<u8>,
+    /// The concatenated externals.
+    pub externals: Vec<u8>,
 }
 
 /// One block of the response to [`Request::Blocks`].

@@ -18,22 +18,17 @@ pub const RECENT_BLOCK_COUNT: usize =
     (OUTCOME_WINDOW_MS / TICK_MS) as usize + 2 * MAX_UNFINALIZED_BLOCKS;
 /// A stopped shard keeps nothing after this many master blocks.
 const MAX_STOPPED_MASTER_BLOCKS: u64 = MAX_MASTER_BLOCKS_PER_TICK * OUTCOME_WINDOW_MS / TICK_MS;
-/// The recent blocks take at most this many disk budgets, so that no load can fill a disk with them.
-const MAX_BUDGET_COUNT: u64 = 8;
-/// The same with an archive, whose outages need that space too.
+/// With an archive, the recent blocks take at most this many disk budgets, and the archiver serves the others.
 const MAX_BUDGET_COUNT_WITH_ARCHIVE: u64 = 2;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// The oldest segment with a part of the shard's recent blocks, or of their master blocks.
 fn find_needed_segment(shard: &BlockStore<impl Application>, block_count: usize) -> Option<u64> {
-    let process = &shard.process;
-    let (state, topology) = (process.master.get_state(), process.network.get_topology());
-    let has_indexer = topology.iter().any(|(node, _)| {
-        (topology.list_indexed_shards(node, process.genesis.shard_count())).contains(shard.id)
-    });
+    let state = shard.process.master.get_state();
     let is_stopped =
         state.shards[shard.id.index()].finalized_at + MAX_STOPPED_MASTER_BLOCKS < state.height;
-    (shard.log.find_recent_segment(block_count)).filter(|_| !has_indexer && !is_stopped)
+    (shard.log.find_recent_segment(block_count))
+        .filter(|_| shard.keeps_recent_data() && !is_stopped)
 }
 
 /// Results give way once less than two budgets are free, because pruning needs space for its copies.
@@ -45,7 +40,7 @@ pub(crate) async fn keep_recent_blocks(
     let store = &process.store;
     let budget_count = match process.has_archive {
         true => MAX_BUDGET_COUNT_WITH_ARCHIVE,
-        false => MAX_BUDGET_COUNT,
+        false => u64::MAX,
     };
     loop {
         let has_space = store.read_free_bytes().await >= store.budget_bytes().saturating_mul(2);

@@ -13,6 +13,7 @@ use crate::{
     block_cache::FinalBlock,
     blocks::{HISTORY_TIMEOUT, ReadError},
     inbound::Inbound,
+    peers::FetchError,
     segments::{Selection, list_uncounted, merge_segment},
     slices,
 };
@@ -114,9 +115,8 @@ async fn load_old_segment<A: Application>(
         get_complete_height() > complete_height
             && master_height
                 < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
-            && slices::check_segment(&inbound.loader, master_height)
-                .await
-                .is_none()
+            && slices::check_segment(&inbound.loader, master_height).await
+                == Err(FetchError::Absent)
     };
     // No new block waits for this load, so it reports no slice as missing.
     let load = slices::load_segment(&inbound.loader, master_height, selection, drop);

@@ -176,7 +176,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 };
                 encode_response(read_blocks.await)
             }
-            Request::ArchivedSlice { .. } => None,
+            Request::ArchivedSlice { .. } | Request::ArchivedBlock { .. } => None,
         };
         let Some(response) = response else { return };
         let byte_count = response.len() + self.service_lookup_count * LOOKUP_COST_BYTES;
@@ -285,7 +285,12 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if !store.wait_if_next(*heights.start(), timeout).await {
             return Err(Failure::Absent);
         }
-        self.acquire_slot().await?;
+        // The loop ends at any failure, so a requester learns only here that this process is busy.
+        if heights.start() + LIVE_BLOCK_COUNT <= store.final_height()
+            || !self.process.service.has_live_allowance(self.peer)
+        {
+            self.acquire_slot().await?;
+        }
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
         for height in heights.take(MAX_CATCH_UP_BLOCKS as usize) {
             if height > store.final_height() || byte_count > max_bytes.min(BLOCKS_RESPONSE_BYTES) {

@@ -6,6 +6,7 @@
 //! | 17, block | height, header hash | [`BlockBody`] |
 //! | 18, finality | height, header hash | [`Finality`] |
 //! | 19, slice | height, destination in the hash's first byte | [`ProvenSlice`] |
+//! | 23, inbound slice | height and header hash of the source block | The slice's encoding |
 //!
 //! A block record is the one commit record of a block; its batches precede it in the log. Only a
 //! finality record makes a block visible, so an abandoned block needs no clean-up. A record that
@@ -22,7 +23,7 @@ use parking_lot::Mutex;
 use rubicon_engine::Application;
 use rubicon_shard::Finality;
 use rubicon_store::{Location, RecordKey, Store, StoreError};
-use rubicon_types::{Hash, MAX_UNFINALIZED_BLOCKS, ShardId, decode, encode};
+use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, ShardId, Slice, decode, encode};
 
 use crate::{
     prepared_block::PreparedBlock,
@@ -49,6 +50,7 @@ pub(crate) const COVERAGE_KIND: u8 = 21;
 /// An empty record: the process keeps every block above the key's master height, in the segments
 /// from the one whose number starts the key's hash.
 pub(crate) const FLOOR_KIND: u8 = 22;
+const INBOUND_SLICE_KIND: u8 = 23;
 
 /// Kind, height and hash.
 type Key = (u8, u64, Hash);
@@ -78,7 +80,8 @@ impl ShardLog {
         let locations = records
             .iter()
             .filter(|(key, _)| {
-                key.shard == shard.0 && (BATCH_KIND..=SLICE_KIND).contains(&key.kind)
+                key.shard == shard.0
+                    && matches!(key.kind, BATCH_KIND..=SLICE_KIND | INBOUND_SLICE_KIND)
             })
             .map(|(key, location)| ((key.kind, key.height, key.hash), *location))
             .collect();
@@ -247,6 +250,17 @@ impl ShardLog {
         self.append_once(create_slice_key(height, destination), || {
             encode(slice).into()
         });
+    }
+
+    /// Stores this shard's verified slice of the block with the header `source`.
+    pub fn store_inbound_slice(&self, source: &Header, slice: &Slice) {
+        let key = (INBOUND_SLICE_KIND, source.height, source.hash());
+        self.append_once(key, || slice.as_bytes().clone());
+    }
+
+    pub async fn read_inbound_slice(&self, source: &Header) -> Option<Slice> {
+        let key = (INBOUND_SLICE_KIND, source.height, source.hash());
+        Slice::decode(self.read_payload(key).await?).ok()
     }
 
     pub async fn read_encoded_batch(&self, hash: &Hash) -> Option<Bytes> {

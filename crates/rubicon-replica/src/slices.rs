@@ -14,9 +14,10 @@ use rubicon_types::{Header, MonotonicMs, NodeId, ShardId, Slice};
 use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
     context::{ShardMap, ShardMapWatch},
-    peers::{HEDGE_DELAY, RETRY_DELAY},
+    peers::{FetchError, HEDGE_DELAY, RETRY_DELAY},
     protocol::{CompactSlice, MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
+    shard_log::MAX_UNWRITTEN_BYTES,
 };
 
 /// How long to wait for a local replica that has built a source block to learn that it is final.
@@ -84,6 +85,11 @@ pub(crate) async fn load_segment<A: Application>(
         events: FuturesUnordered::new(),
         busy_peers: BTreeSet::new(),
     };
+    let keeps_slices = shard.keeps_recent_data();
+    for (index, header) in load.headers.iter().enumerate().filter(|_| keeps_slices) {
+        load.slices[index] = shard.log.read_inbound_slice(header).await;
+        load.missing_count -= usize::from(load.slices[index].is_some());
+    }
     let (mut round, mut archive_request_at_ms) = (0, MonotonicMs::ZERO);
     while load.missing_count > 0 {
         if round == MAX_HEDGE_FACTOR && runtime.monotonic_ms() >= archive_request_at_ms {
@@ -109,6 +115,14 @@ pub(crate) async fn load_segment<A: Application>(
             runtime.sleep(RETRY_DELAY).await;
         }
     }
+    // The traces of this shard's blocks need them, and their sources may prune them first.
+    if keeps_slices && shard.process.store.pending_bytes() < MAX_UNWRITTEN_BYTES {
+        for (header, slice) in load.headers.iter().zip(load.slices.iter().flatten()) {
+            if !local_sources.contains_key(&header.shard) {
+                shard.log.store_inbound_slice(header, slice);
+            }
+        }
+    }
     let mut slices = load.slices.into_iter().flatten();
     let create_entry = |(index, header): (usize, &Header)| InboundSlice {
         source_shard: header.shard,
@@ -123,20 +137,24 @@ pub(crate) async fn load_segment<A: Application>(
     }
 }
 
-/// Returns `None` if no reachable replica has master block `master_height`, or one of its slices for `shard`.
+/// Fails if no reachable replica has master block `master_height`, or one of its slices for `shard`.
 pub(crate) async fn check_segment<A: Application>(
     SliceLoader {
         shard,
         local_sources,
     }: &SliceLoader<A>,
     master_height: u64,
-) -> Option<()> {
+) -> Result<(), FetchError> {
     let process = &shard.process;
     let master_block = process
         .master
         .fetch_block(master_height, HISTORY_TIMEOUT)
-        .await?;
+        .await
+        .ok_or(FetchError::Absent)?;
     for header in list_sources(&master_block, shard.id) {
+        if shard.log.read_inbound_slice(header).await.is_some() {
+            continue;
+        }
         let local_source = local_sources.borrow().get(&header.shard).cloned();
         if let Some(source) = local_source
             && source
@@ -148,7 +166,7 @@ pub(crate) async fn check_segment<A: Application>(
         }
         fetch_slice(shard, header, shard.id).await?;
     }
-    Some(())
+    Ok(())
 }
 
 /// Asks each other holder of the block with `header` once for its slice for `destination`.
@@ -156,27 +174,30 @@ pub(crate) async fn fetch_slice<A: Application>(
     shard: &BlockStore<A>,
     header: &Header,
     destination: ShardId,
-) -> Option<ProvenSlice> {
+) -> Result<ProvenSlice, FetchError> {
     let process = &shard.process;
     let request = Request::Slices {
         destination,
         sources: vec![(header.shard, header.height)],
     };
+    let peers = &process.peers;
     let fetch = async |peer| {
-        let slice = process
-            .peers
-            .request_from::<Vec<Option<CompactSlice>>>(peer, &request)
-            .await?
-            .pop()??;
-        verify_slice(shard, slice, header, destination, peer)
+        let mut slices: Vec<Option<CompactSlice>> = peers.try_request_from(peer, &request).await?;
+        let slice = (slices.pop().ok_or(FetchError::Failed)?).ok_or(FetchError::Absent)?;
+        verify_slice(shard, slice, header, destination, peer).ok_or(FetchError::Failed)
     };
-    let providers = process
-        .peers
-        .rank_providers(&process.peers.get_holders(header.shard).providers);
-    process
-        .peers
-        .fetch_hedged(providers, BLOCK_HEDGE_DELAY, &fetch)
-        .await
+    let holders = peers.get_holders(header.shard);
+    let (providers, accept) = (peers.rank_providers(&holders.providers), async |slice| {
+        Some(slice)
+    });
+    (peers.fetch_from_holders(
+        providers,
+        &holders.replicas,
+        BLOCK_HEDGE_DELAY,
+        &fetch,
+        &accept,
+    ))
+    .await
 }
 
 /// Like [`fetch_slice`], from the archivers. Master block `master_height` lists `header`.

@@ -32,3 +32,19 @@ async fn status_is_pruned_once_every_server_has_pruned_the_proof() {
     let (result, ()) = tokio::join!(client.get_status(&locator), refuse_proofs);
     assert_eq!(result.unwrap().status(), PaymentStatus::Pruned);
 }
+
+#[tokio::test]
+async fn status_is_not_pruned_while_another_server_restarts() {
+    let (chain_info, [first, second]) = start_collators();
+    answer_statuses(&first, mock::create_result(PaymentStatus::Pruned));
+    tokio::spawn(async move {
+        loop {
+            let (_, responder) = second.statuses.accept_call().await;
+            let _ = responder.send(Err(Status::unavailable("restarting")));
+        }
+    });
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let locator = PaymentLocator::from_payment(&create_transfers(0, 1));
+    let error = client.get_status(&locator).await.unwrap_err();
+    assert_eq!(error.code, Code::Unavailable);
+}

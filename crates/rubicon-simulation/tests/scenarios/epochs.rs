@@ -31,7 +31,7 @@ async fn start_traffic(cluster: &Cluster) {
     warm_up(cluster, traffic).await;
 }
 
-async fn prepare_epoch(cluster: &Cluster, changes: &[MemberChange]) {
+pub(crate) async fn prepare_epoch(cluster: &Cluster, changes: &[MemberChange]) {
     let signed = cluster.sign_member_changes(changes);
     assert!(cluster.commit_config_change(&signed, 5_000).await);
 }

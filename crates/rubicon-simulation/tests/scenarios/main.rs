@@ -17,6 +17,7 @@ mod hot_accounts;
 mod keys;
 mod known_issues;
 mod mock_collator;
+mod old_blocks;
 mod providers;
 mod queues;
 mod recent_results;

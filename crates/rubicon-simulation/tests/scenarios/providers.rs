@@ -158,7 +158,7 @@ fn search_for_a_pruned_block_asks_few_unreachable_providers() {
         let replica = cluster.get_replica(owner, SOURCE).unwrap();
         assert_eq!(
             replica.read_final_block(1).await.err(),
-            Some(ReadError::Pruned)
+            Some(ReadError::Unavailable)
         );
         // One reply timeout of 700 ms and some round trips, whatever the number of paused peers.
         let elapsed_ms = cluster.get_elapsed_ms() - start_ms;
@@ -316,6 +316,8 @@ fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
     disk_budgets_bytes[2] = 1 << 30;
     let parameters = ChainParameters {
         disk_budgets_bytes,
+        // With an indexer, a collator stores no inbound slices.
+        history_roles: vec![rubicon_types::Role::Indexer { shards: None }],
         ..create_tiny_parameters()
     };
     run_scenario(1, parameters, async |cluster| {

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_replica::protocol::Request;
-use rubicon_simulation::{ChainParameters, Cluster, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, MemberChange, Traffic, run_scenario};
 use rubicon_types::{Address, Hash, NodeId};
 
 use crate::{
@@ -138,5 +138,21 @@ fn distant_verifier_catches_up_from_peers_that_serve_only_single_blocks() {
             _ => Some(delivery.payload),
         });
         catch_up_at_a_distance(cluster, Traffic::default(), 20).await;
+    });
+}
+
+#[test]
+fn distant_verifier_that_gains_a_shard_keeps_up_with_its_payments() {
+    let parameters = ChainParameters {
+        validator_count: 5,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        set_round_trip(cluster, 480);
+        cluster.wait_for_blocks(5, 30_000).await;
+        crate::epochs::prepare_epoch(cluster, &[MemberChange::RotateCommittees]).await;
+        cluster.wait_for_activation(15_000).await;
+        set_round_trip(cluster, 2);
     });
 }

@@ -1,14 +1,10 @@
 //! Order, results and overload at a shard's owner.
 
 use rubicon_client::proto::{PaymentStatus, SubmitRequest};
-use rubicon_simulation::{ArchiveDirectory, ChainParameters, Traffic, run_scenario};
-use rubicon_types::{Role, TICK_MS};
+use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_types::TICK_MS;
 
-use crate::{
-    SOURCE,
-    admission::{Session, encode_payment, get_admission},
-    create_pruning_parameters, warm_up,
-};
+use crate::admission::{Session, encode_payment, get_admission};
 
 /// known-2: a bound is not signed, so an owner that has seen nothing of a stream cannot apply it.
 #[test]
@@ -31,29 +27,6 @@ fn copy_before_any_payment_of_its_stream_keeps_the_order() {
         assert!(
             (results.iter()).all(|result| result.status() != PaymentStatus::Superseded),
             "a copy that reached the owner first superseded its predecessor"
-        );
-    });
-}
-
-/// known-4: with an archive, a collator keeps at most two budgets of recent blocks.
-#[test]
-#[should_panic(expected = "a block that is 80 s old is unavailable")]
-fn recent_block_survives_pruning_beyond_two_budgets() {
-    let directory = ArchiveDirectory::new();
-    let parameters = ChainParameters {
-        history_roles: vec![Role::Archiver { shards: None }],
-        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
-        ..create_pruning_parameters()
-    };
-    run_scenario(1, parameters, async |cluster| {
-        directory.start_archiver(cluster, 0);
-        warm_up(cluster, Traffic::default()).await;
-        let height = cluster.get_height(SOURCE);
-        cluster.sleep_ms(80_000).await;
-        let replica = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
-        assert!(
-            replica.unwrap().read_final_block(height).await.is_ok(),
-            "a block that is 80 s old is unavailable"
         );
     });
 }
