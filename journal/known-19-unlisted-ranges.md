@@ -1,4 +1,4 @@
-# known-19: over 128 open ranges delayed every settlement of a shard (partly open)
+# known-19: over 128 open ranges delayed every settlement of a shard
 
 **Found by** the project's own benchmark ([many ranges](many-ranges.md)).
 
@@ -30,6 +30,16 @@ so the shard's waiting clients keep fetching positions. Version 3 keeps its rule
 
 **Tests.** `unlisted_ranges_do_not_delay_other_accounts`, `unlisted_accounts_and_their_forwarders_share_one_allowance`, `header_with_the_largest_filters_is_no_larger_than_one_with_full_lists`.
 
-## A costly burst (open)
+## A burst of costly payments delayed every shard
 
-It still delays others until the throttle arrives.
+**Symptom.** With 400 execution rounds, four payments of 250 transfers per shard raised the p99 of unrelated debits from 623 to 1,439 ms in the simulation.
+
+**Cause.** A block's last payment may exceed the window. Each of these was three windows, so it closed its block to all later payments.
+
+**Fix.** One payment that exceeds the whole window counts as half of it, and the others must fit in the rest.
+
+**Wrong guesses.** The credits were thought to occupy the cores, but a tenth of the inbound grant changed nothing. Fixing the discount when the payment left the queue gave 1,188 ms, because the window shrinks right afterwards.
+
+**Cost.** Such a block can have half a window more work. The sources still debit a burst for the two ticks that its throttle needs.
+
+**Test.** `burst_of_costly_credits_spares_other_payments`.

@@ -13,3 +13,16 @@
 **Cost.** A link that all shards share can look like a fixed delay, and then adds up to 1.5 s per block.
 
 **Tests.** `window_ignores_a_vote_time_that_no_size_avoids`, and the scenario of slow votes in `backlogs.rs`.
+
+## Goodput on few cores (open)
+
+`rubicon bench workloads/overload.toml --server-cores 4 --accounts 100000 --duration-scale 0.6` ran three times at each rate, as a release build on an idle machine with 32 cores.
+
+| Offered/s | Settled/s in the phase `overload` |
+|---|---|
+| 100,000 | 66,400; 75,600; 73,500 |
+| 200,000 | 71,700; 75,100; 72,900 |
+| 700,000 | 65,200; 61,800; 51,700 |
+
+So nearly three times the capacity costs nothing, and nearly ten times costs about a sixth. Every audit was clean. The likely cause, from an [earlier profile](one-machine-targets.md#profiles), is that
+each refused payment must still be read and answered, on the same cores. Not reading it would hide the refusal and its `retry_after_ms` from the client. Nothing was changed. The simulation charges no time for that work, so it has no test.

@@ -16,4 +16,8 @@ At least f+1 honest verifiers have each unarchived block, so that floor covers t
 ## Starved credits (open)
 
 Verifiers cannot refuse a small inbound budget: an honest owner uses the minimum whenever its window has decayed, and must still get a block.
-A rule that ties the budget to the block's externals lets a Byzantine owner starve credits with empty blocks. Replacing such an owner needs a rule in the master chain, which was not tried.
+A rule that ties the budget to the block's externals lets a Byzantine owner starve credits with empty blocks. An honest owner whose own process is slow has the minimum grant, and sends byte for byte the same proposals. So whatever rule refuses the one stops the other's shard.
+
+Only replacing the owner remains. It needs a new effect of a readiness statement, and votes that compare the budgets of many blocks with each verifier's grant. It was designed and not built:
+collators that share overloaded cores would meet the same condition, and pass the shard back and forth, with a stall at each change. A Byzantine owner would also stay just above any threshold.
+The minimum budget still drains the queue, and the sources refuse new payments to the shard meanwhile.

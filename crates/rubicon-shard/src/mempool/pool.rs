@@ -72,6 +72,8 @@ pub struct Mempool<X> {
     block_work_limit: u64,
     /// The declared work of the last finished block's externals.
     previous_block_work: u64,
+    /// The highest total work of an external that is ready or in the unfinished block.
+    largest_work: u64,
     /// A free space that no queued external fitted in, since the last step.
     unusable_space: Option<Size>,
     /// What kept due externals out at the last step of the schedule.
@@ -105,6 +107,7 @@ impl<X> Mempool<X> {
             block_time_ms: 0,
             block_work_limit: u64::MAX,
             previous_block_work: 0,
+            largest_work: 0,
             unusable_space: None,
             binding_limit: BindingLimit::None,
         }
@@ -278,7 +281,12 @@ impl<X> Mempool<X> {
     /// Makes the released externals ready, with deferred ones up to `deferred_space` and the window.
     fn release_externals(&mut self, now: Now, deferred_space: Size) {
         self.collect_released(now);
-        let free_space = self.get_allowance(now, Size::default()).paced_space;
+        let allowance = self.get_allowance(now, Size::default());
+        // The last deferred external could exceed a limit that no external may exceed.
+        let free_space = match allowance.max_space.total_work {
+            u64::MAX => allowance.paced_space,
+            _ => Size::default(),
+        };
         self.senders
             .release_deferred(deferred_space.min(free_space));
         self.collect_released(now);
@@ -287,11 +295,22 @@ impl<X> Mempool<X> {
     fn collect_released(&mut self, now: Now) {
         for (external, size) in self.senders.totals.released.drain(..) {
             self.ready_size += size;
+            self.largest_work = self.largest_work.max(size.total_work);
             self.ready.push_back(ReadyExternal {
                 external,
                 size,
                 released_at_ms: now.chain_ms,
             });
+        }
+    }
+
+    /// One external that exceeds the whole window counts as half of it, so that it does not keep all
+    /// others out of its block. Those must then fit.
+    fn get_uncounted_work(&self) -> u64 {
+        let window_work = self.window.get_limit().total_work;
+        match self.largest_work > window_work {
+            true => self.largest_work - window_work / 2,
+            false => 0,
         }
     }
 
@@ -301,14 +320,21 @@ impl<X> Mempool<X> {
         if self.block_time_ms > now.chain_ms {
             used += self.block_size;
         }
+        // After its tick, the largest external's block is no longer part of `used`.
+        let uncounted_work = match self.largest_work <= used.total_work {
+            true => self.get_uncounted_work(),
+            false => 0,
+        };
+        used.total_work -= uncounted_work;
         let (limit, (paced_fraction, max_fraction)) =
             (self.get_block_limit(), self.schedule.get_fractions());
+        let mut max_space = limit.scale_by(max_fraction) - used;
+        if uncounted_work == 0 {
+            max_space.total_work = u64::MAX;
+        }
         Allowance {
             paced_space: limit.scale_by(paced_fraction) - used,
-            max_space: Size {
-                total_work: u64::MAX,
-                ..limit.scale_by(max_fraction) - used
-            },
+            max_space,
             is_block_empty: used.count == 0,
         }
     }
@@ -497,11 +523,14 @@ impl<X> Mempool<X> {
             ..space.min(max_size)
         };
         let (mut externals, mut size) = (Vec::new(), Size::default());
-        while size.total_work < space.total_work
-            && let Some(next) = (self.ready).pop_front_if(|next| {
-                next.released_at_ms <= chain_time_ms && (size + next.size).fits_in(max_size)
-            })
-        {
+        let max_work = (self.get_block_limit().total_work)
+            .saturating_add(self.get_uncounted_work())
+            .saturating_sub(self.block_size.total_work);
+        while let Some(next) = (self.ready).pop_front_if(|next| {
+            next.released_at_ms <= chain_time_ms
+                && (size + next.size).fits_in(max_size)
+                && (size.total_work < space.total_work || (size + next.size).total_work <= max_work)
+        }) {
             size += next.size;
             externals.push(next.external);
         }
@@ -514,6 +543,8 @@ impl<X> Mempool<X> {
     pub fn finish_block(&mut self, chain_time_ms: u64) -> BindingLimit {
         let size = std::mem::take(&mut self.block_size);
         let space = self.get_block_limit() - size;
+        self.largest_work =
+            (self.ready.iter().map(|entry| entry.size.total_work)).fold(0, u64::max);
         (self.block_work_limit, self.previous_block_work) = (u64::MAX, size.declared_work);
         let mut limit = std::mem::replace(&mut self.binding_limit, BindingLimit::None);
         if let Some(next) = (self.ready.front()).filter(|next| next.released_at_ms <= chain_time_ms)

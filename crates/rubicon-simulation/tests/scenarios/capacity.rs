@@ -10,7 +10,7 @@ use rubicon_runtime::SimulatedCpu;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, run_scenario};
 use rubicon_types::{Limits, NodeId, ShardId, TICK_MS};
 
-use crate::byzantine::decode_request;
+use crate::{SOURCE, byzantine::decode_request};
 
 const SHARD_COUNT: u8 = 8;
 /// The work of a payment's signature, debit and credit.
@@ -222,6 +222,41 @@ fn flood_into_one_shard_is_shed_and_spares_other_payments() {
             "p99 of the debits is {p99_ms} ms"
         );
     });
+}
+
+#[test]
+fn burst_of_costly_credits_spares_other_payments() {
+    let mut parameters = create_parameters(100);
+    (parameters.execution_rounds, parameters.limits) = (400, Limits::default());
+    parameters.cpu.work_per_ms *= 10;
+    parameters.cpu.nominal_work_per_ms *= 10;
+    let measure_p99_ms = |burst_count| {
+        let mut p99_ms = 0;
+        run_scenario(1, parameters.clone(), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let load = Load {
+                ordinary_percent: 10,
+                duration_ms: 12 * TICK_MS,
+                ..Load::default()
+            };
+            let submit_burst = async {
+                cluster.sleep_ms(1_000).await;
+                let recipients = [cluster.chain.get_address(SOURCE, 0); 250];
+                for shard in cluster.chain.list_shards().repeat(burst_count) {
+                    cluster.submit_payment(shard, &recipients, 1);
+                }
+            };
+            let (mut answers, ()) = futures::join!(run_load(cluster, load), submit_burst);
+            p99_ms = answers.compute_p99_ms();
+        });
+        p99_ms
+    };
+    assert!(measure_p99_ms(0) < 900);
+    let p99_ms = measure_p99_ms(4);
+    assert!(
+        p99_ms < 900,
+        "a burst of costly credits delays unrelated debits to a p99 of {p99_ms} ms"
+    );
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Loads within the capacity that are refused or delayed.
 
 use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
-use rubicon_types::{Limits, TICK_MS};
+use rubicon_types::TICK_MS;
 
 use crate::{
     SOURCE,
@@ -27,44 +27,6 @@ fn heavy_flood_into_one_shard_spares_other_payments() {
             "a flood into one shard delays unrelated debits to a p99 of {p99_ms} ms"
         );
     });
-}
-
-/// known-19: the credits of a burst occupy the cores that every shard shares, until the throttle
-/// reaches their sources. The bound is that of a load within the capacity.
-#[test]
-#[should_panic(expected = "a burst of costly credits delays unrelated debits")]
-fn burst_of_costly_credits_spares_other_payments() {
-    let mut parameters = create_parameters(100);
-    (parameters.execution_rounds, parameters.limits) = (400, Limits::default());
-    parameters.cpu.work_per_ms *= 10;
-    parameters.cpu.nominal_work_per_ms *= 10;
-    let measure_p99_ms = |burst_count| {
-        let mut p99_ms = 0;
-        run_scenario(1, parameters.clone(), async |cluster| {
-            cluster.wait_for_blocks(4, 10_000).await;
-            let load = Load {
-                ordinary_percent: 10,
-                duration_ms: 12 * TICK_MS,
-                ..Load::default()
-            };
-            let submit_burst = async {
-                cluster.sleep_ms(1_000).await;
-                let recipients = [cluster.chain.get_address(SOURCE, 0); 250];
-                for shard in cluster.chain.list_shards().repeat(burst_count) {
-                    cluster.submit_payment(shard, &recipients, 1);
-                }
-            };
-            let (mut answers, ()) = futures::join!(run_load(cluster, load), submit_burst);
-            p99_ms = answers.compute_p99_ms();
-        });
-        p99_ms
-    };
-    assert!(measure_p99_ms(0) < 900);
-    let p99_ms = measure_p99_ms(4);
-    assert!(
-        p99_ms < 900,
-        "a burst of costly credits delays unrelated debits to a p99 of {p99_ms} ms"
-    );
 }
 
 /// known-16: the unrelated payments that wait behind the flood for over 7 s are shed with it.
