@@ -18,3 +18,4 @@ let the others rebuild the notarization, for a second sync in every block. The m
 It also checks that no view is both finalized and nullified.
 
 **Tests.** `two_wiped_validators_rejoin_while_the_others_restart`, `lost_vote_is_void_once_two_complete_logs_nullify_and_need_an_incomplete_one` and the model's `two_lost_disks_contradict_only_a_void_vote`.
+`two_wiped_validators_cast_no_conflicting_vote` shows the cost, and is expected to fail. Of 240 simulated stops within 40 ms of a tick, 239 resumed without that vote, and one had it.
