@@ -11,8 +11,7 @@ use rubicon_types::{Hash, NodeId};
 
 use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, create_finality},
-    context::ShardContext,
-    fetch::wait_for_disk,
+    context::{ShardContext, wait_for_disk},
     master_blocks::prefetch_master_blocks,
     peers::{FetchError, REQUEST_TIMEOUT},
     protocol::{BlockBody, BlockResponse, BlockWithBatches, MAX_BLOCK_BATCHES, Request},

@@ -13,7 +13,9 @@ use rubicon_types::ShardId;
 use serde::Serialize;
 use tokio::sync::{Notify, watch};
 
-use crate::{holders::ShardPeers, intake::BatchQuota, process::Process};
+use crate::{
+    holders::ShardPeers, intake::BatchQuota, process::Process, shard_log::MAX_UNWRITTEN_BYTES,
+};
 
 /// One value for each shard of the process.
 pub(crate) type ShardMap<T> = Arc<BTreeMap<ShardId, Arc<T>>>;
@@ -177,5 +179,19 @@ impl ShardContext {
                 .is_some(),
             _ => false,
         }
+    }
+}
+
+/// Keeps finality from outrunning a slow disk.
+pub(crate) async fn wait_for_disk(shard: &ShardContext) {
+    if shard.process.store.pending_bytes() > MAX_UNWRITTEN_BYTES {
+        sync_log(shard).await;
+    }
+}
+
+/// Completes once the log is durable. It never does after a failure, which stops the process.
+pub(crate) async fn sync_log(shard: &ShardContext) {
+    if shard.process.store.sync().await.is_err() {
+        std::future::pending().await
     }
 }

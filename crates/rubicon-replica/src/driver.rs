@@ -22,6 +22,7 @@ use crate::{
     batch::{Batch, MAX_BATCH_BYTES},
     chain::SharedChain,
     committee_probe::probe_committee,
+    context::{sync_log, wait_for_disk},
     failover::{self, FailoverVotes},
     fetch,
     holders::create_shard_config,
@@ -334,7 +335,7 @@ impl<A: Application> Driver<A> {
                 self.start_job(async move |chain| Event::BuildEnded(chain.run_build(job).await))
             }
             Action::FinalizeBlock(block) => self.start_job(|chain| async move {
-                fetch::wait_for_disk(&chain.blocks).await;
+                wait_for_disk(&chain.blocks).await;
                 Event::BlockFinalized(chain.finalize_block(block.finality).await)
             }),
             Action::ApplyBlock(block, batches) => self.start_job(|chain| async move {
@@ -358,7 +359,7 @@ impl<A: Application> Driver<A> {
                 Event::BatchesFetched(id, batches.unwrap_or_default())
             }),
             Action::SyncLog(id, epoch) => self.start_job(|chain| async move {
-                fetch::sync_log(&chain.blocks).await;
+                sync_log(&chain.blocks).await;
                 Event::LogSynced(id, epoch)
             }),
             Action::CheckLastPlan => self.start_job(async |chain| {

@@ -12,10 +12,9 @@ use crate::{
     blocks::{BlockStore, HISTORY_TIMEOUT, create_finality},
     catch_up::download_final_blocks,
     chain::SharedChain,
-    context::ShardContext,
+    context::wait_for_disk,
     master_blocks::MAX_MASTER_BLOCKS_PER_TICK,
     peers::HEDGE_DELAY,
-    shard_log::MAX_UNWRITTEN_BYTES,
 };
 
 /// Fetches batches that `owner` has listed in a proposal.
@@ -128,18 +127,4 @@ pub(crate) async fn apply_final_block<A: Application>(
     };
     wait_for_disk(shard).await;
     Some(chain.apply_block(prepared, finality).await)
-}
-
-/// Keeps finality from outrunning a slow disk.
-pub(crate) async fn wait_for_disk(shard: &ShardContext) {
-    if shard.process.store.pending_bytes() > MAX_UNWRITTEN_BYTES {
-        sync_log(shard).await;
-    }
-}
-
-/// Completes once the log is durable. It never does after a failure, which stops the process.
-pub(crate) async fn sync_log(shard: &ShardContext) {
-    if shard.process.store.sync().await.is_err() {
-        std::future::pending().await
-    }
 }

@@ -12,7 +12,7 @@ use rubicon_types::ShardId;
 use crate::{
     blocks::{BlockStore, create_finality},
     context::ShardMap,
-    fetch::wait_for_disk,
+    context::wait_for_disk,
     master_blocks::restore_master_block,
     process::Process,
 };
