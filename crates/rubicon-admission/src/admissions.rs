@@ -4,13 +4,12 @@ use std::sync::Arc;
 
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
-use rubicon_master::ForwarderTable;
 use rubicon_replica::{Replicas, ShardHandle};
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, ShardId};
 use tokio::sync::watch;
 
-use crate::handle::Admission;
+use crate::{forwarders::SharedForwarders, handle::Admission};
 
 /// The admissions of one process. The default has none. Cloning is cheap.
 #[derive(Clone)]
@@ -32,7 +31,7 @@ impl<A: Application> Admissions<A> {
     ) -> Self {
         let (admissions, mut handles) = (Self::default(), replicas.watch_handles());
         let (running, actor_runtime) = (admissions.clone(), runtime.clone());
-        let forwarders = ForwarderTable::default();
+        let forwarders = Arc::new(SharedForwarders::default());
         let update_actors = move |handles: &[ShardHandle<A>]| {
             let obtain_actor = |shard: &ShardHandle<A>| {
                 (running.find_admission(shard.shard()))

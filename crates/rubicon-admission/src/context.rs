@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use rubicon_consensus::MasterChain;
 use rubicon_engine::Application;
-use rubicon_master::ForwarderTable;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
 use rubicon_types::{BaseConfig, Genesis, Hash};
+
+use crate::forwarders::SharedForwarders;
 
 pub(crate) struct AdmissionContext<A: Application> {
     pub runtime: Runtime,
@@ -17,6 +18,5 @@ pub(crate) struct AdmissionContext<A: Application> {
     pub chain_id: Hash,
     pub shard: ShardHandle<A>,
     pub master: MasterChain,
-    /// The shards of a process share it.
-    pub forwarders: ForwarderTable,
+    pub forwarders: Arc<SharedForwarders>,
 }

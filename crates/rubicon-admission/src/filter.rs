@@ -58,20 +58,8 @@ impl<A: Application> AdmissionFilter<A> {
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
         self.expiring_runs = ExpiringRuns::default();
-        let AdmissionContext {
-            master, forwarders, ..
-        } = &*self.context;
-        let mut congestion = Congestion::with_table(state, forwarders, |height| {
-            let block = master.get_block(height)?;
-            Some(
-                (block
-                    .block
-                    .headers
-                    .iter()
-                    .map(|certified| certified.header.clone()))
-                .collect(),
-            )
-        });
+        let mut congestion =
+            (self.context.forwarders).compute_congestion(state, &self.context.master);
         let last_block_ms = state.shards[self.context.shard.shard().index()]
             .header
             .chain_time_ms;

@@ -7,7 +7,6 @@ use parking_lot::Mutex;
 use rubicon_api::proto::{PaymentResult, PaymentStatus};
 use rubicon_consensus::MasterChain;
 use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary};
-use rubicon_master::ForwarderTable;
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Runtime;
 use rubicon_types::{Genesis, Hash};
@@ -19,6 +18,7 @@ use crate::{
     context::AdmissionContext,
     dispatcher::describe_resolution,
     error::AdmissionError,
+    forwarders::SharedForwarders,
     long_proof_queue::LongProofQueue,
     outcome_cache::OutcomeCache,
     outcome_window::Resolution,
@@ -58,7 +58,7 @@ impl<A: Application> Admission<A> {
         genesis: Arc<Genesis>,
         shard: ShardHandle<A>,
         master: MasterChain,
-        forwarders: ForwarderTable,
+        forwarders: Arc<SharedForwarders>,
     ) -> Self {
         let (commands, mailbox) = mpsc::channel(MAILBOX_CAPACITY);
         let context = Arc::new(AdmissionContext {

@@ -28,6 +28,7 @@ mod expiring_runs;
 mod fifo_multimap;
 mod filter;
 mod follower;
+mod forwarders;
 mod handle;
 mod key_changes;
 mod long_proof_queue;

@@ -5,7 +5,9 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fmt::Debug,
     iter,
+    sync::Arc,
 };
 
 use rubicon_types::{
@@ -13,7 +15,7 @@ use rubicon_types::{
     ShardId, TICK_MS,
 };
 
-use crate::{ForwarderTable, MasterBlock, MasterState, ShardEntry, live_time::MAX_AGE_MS};
+use crate::{MasterBlock, MasterState, ShardEntry, live_time::MAX_AGE_MS};
 
 /// The limit on [`MasterState::congested_forwarders`]. Those nearest to a backlog are kept.
 pub(crate) const MAX_CONGESTED_FORWARDERS: usize = 2048;
@@ -55,12 +57,17 @@ impl From<CongestionReason> for Congested {
     }
 }
 
+/// The forwarders into backlogs that the master state has no room for.
+pub trait ForwarderLookup: Debug + Send + Sync {
+    /// The account to which `forwarder` forwards, if it is one of them.
+    fn find_target(&self, forwarder: &Address) -> Option<Address>;
+}
+
 /// The congested destinations of one master state, indexed for a check per transfer.
 #[derive(Clone, Debug)]
 pub struct Congestion {
     shards: Vec<ShardCongestion>,
-    /// `None` if it has no entries.
-    unlisted_forwarders: Option<ForwarderTable>,
+    unlisted_forwarders: Option<Arc<dyn ForwarderLookup>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -128,17 +135,11 @@ impl Congestion {
         congestion
     }
 
-    /// Indexes `state`, and the forwarders into backlogs that do not fit in it, which `table` remembers
-    /// across states. `list_headers` returns those of a recent master block.
-    pub fn with_table(
-        state: &MasterState,
-        table: &ForwarderTable,
-        list_headers: impl Fn(u64) -> Option<Vec<Header>>,
-    ) -> Self {
-        let mut congestion = Self::new(state);
-        let has_entries = table.apply_state(state, &congestion, list_headers);
-        congestion.unlisted_forwarders = has_entries.then(|| table.clone());
-        congestion
+    /// Also throttles the forwarders of `lookup`.
+    #[must_use]
+    pub fn with_forwarders(mut self, lookup: Arc<dyn ForwarderLookup>) -> Self {
+        self.unlisted_forwarders = Some(lookup);
+        self
     }
 
     /// Fails if `destination` is congested. A [`Throttle`](crate::Throttle) decides how many

@@ -5,13 +5,13 @@
 use std::{
     collections::{BTreeSet, HashMap},
     iter,
-    sync::{Arc, PoisonError, RwLock},
+    sync::Arc,
 };
 
 use rubicon_types::{Address, AddressDigest, ForwardingEdge, Header, MAX_FORWARD_HOPS};
 
 use crate::{
-    Congestion, MasterState,
+    Congestion, ForwarderLookup, MasterState,
     congestion::{MAX_CONGESTED_FORWARDERS, list_edges},
 };
 
@@ -24,12 +24,9 @@ const SWEEP_INTERVAL_BLOCKS: u64 = 16;
 /// After more skipped master blocks than this, the forwarders are learned again.
 const MAX_SKIPPED_BLOCKS: u64 = 64;
 
-/// The target of each forwarder into a backlog. Clones share their entries.
+/// The target of each forwarder into a backlog.
 #[derive(Clone, Debug, Default)]
-pub struct ForwarderTable(Arc<RwLock<Entries>>);
-
-#[derive(Debug, Default)]
-struct Entries {
+pub struct ForwarderTable {
     shards: Vec<ShardEntries>,
     targets: BTreeSet<Arc<Address>>,
     /// The epoch and the height of the last applied master state.
@@ -37,50 +34,46 @@ struct Entries {
     swept_height: u64,
 }
 
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct ShardEntries {
     /// The last header whose ended rules were applied.
     height: u64,
     forwarders: HashMap<AddressDigest, Arc<Address>>,
 }
 
+impl ForwarderLookup for ForwarderTable {
+    fn find_target(&self, forwarder: &Address) -> Option<Address> {
+        let forwarders = &self.shards[self.get_shard_index(forwarder)].forwarders;
+        forwarders.get(&forwarder.into()).map(|target| **target)
+    }
+}
+
 impl ForwarderTable {
     /// Applies `state`, unless a later one was applied, and returns whether the table has entries.
     /// `congestion` is that of `state` alone. `list_headers` returns those of a recent master block.
-    pub(crate) fn apply_state(
-        &self,
+    pub fn apply_state(
+        &mut self,
         state: &MasterState,
         congestion: &Congestion,
         list_headers: impl Fn(u64) -> Option<Vec<Header>>,
     ) -> bool {
-        let mut entries = self.0.write().unwrap_or_else(PoisonError::into_inner);
         let position = (state.config.epoch, state.height);
-        if position > entries.position {
-            (entries.shards).resize_with(state.shards.len(), ShardEntries::default);
+        if position > self.position {
+            self.shards
+                .resize_with(state.shards.len(), ShardEntries::default);
             if congestion.is_empty() {
-                entries.retain_targets(|_| false);
+                self.retain_targets(|_| false);
             }
-            entries.remove_ended_rules(state, list_headers);
-            entries.remove_drained(state, congestion);
-            entries.insert_edges(state, congestion);
-            entries.position = position;
+            self.remove_ended_rules(state, list_headers);
+            self.remove_drained(state, congestion);
+            self.insert_edges(state, congestion);
+            self.position = position;
         }
-        !entries.targets.is_empty()
+        !self.targets.is_empty()
     }
 
-    pub(crate) fn find_target(&self, forwarder: &Address) -> Option<Address> {
-        (self.0.read().unwrap_or_else(PoisonError::into_inner)).find_target(forwarder)
-    }
-}
-
-impl Entries {
     fn get_shard_index(&self, account: &Address) -> usize {
         account.shard(self.shards.len() as u8).index()
-    }
-
-    fn find_target(&self, forwarder: &Address) -> Option<Address> {
-        let forwarders = &self.shards[self.get_shard_index(forwarder)].forwarders;
-        forwarders.get(&forwarder.into()).map(|target| **target)
     }
 
     fn reaches_backlog(&self, target: Address, congestion: &Congestion) -> bool {

@@ -43,7 +43,7 @@ pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, Mast
 pub use collector::VoteCollector;
 pub use committees::{CertificateError, Committees};
 pub use compact_block::CompactBlock;
-pub use congestion::{Congested, Congestion, CongestionReason};
+pub use congestion::{Congested, Congestion, CongestionReason, ForwarderLookup};
 pub use consensus_vote::{ConsensusVerifier, Proposal, QuorumCertificate, VoteSubject};
 pub use finality::{Finality, FinalityError, FinalityVerifier};
 pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};

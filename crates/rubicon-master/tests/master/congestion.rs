@@ -1,8 +1,10 @@
+use std::sync::Arc;
+
 use proptest::prelude::*;
 use rubicon_master::{Congestion, CongestionReason, ForwarderTable, Throttle};
 use rubicon_types::{
-    Address, AddressFilter, CongestedAccount, ForwardingEdge, Hash, MAX_FORWARD_HOPS, Progress,
-    TICK_MS,
+    Address, AddressFilter, CongestedAccount, ForwardingEdge, Hash, Header, MAX_FORWARD_HOPS,
+    Progress, TICK_MS,
 };
 
 use crate::fixture::Chain;
@@ -207,6 +209,16 @@ proptest! {
     }
 }
 
+fn compute_congestion(
+    chain: &Chain,
+    table: &mut ForwarderTable,
+    list_headers: impl Fn(u64) -> Option<Vec<Header>>,
+) -> Congestion {
+    let congestion = Congestion::new(&chain.state);
+    table.apply_state(&chain.state, &congestion, list_headers);
+    congestion.with_forwarders(Arc::new(table.clone()))
+}
+
 #[test]
 fn every_forwarder_into_a_backlog_is_throttled() {
     check_forwarders_are_throttled(2_560);
@@ -222,8 +234,7 @@ fn check_forwarders_are_throttled(forwarder_count: usize) {
     let target = create_address(0);
     let forwarders = Vec::from_iter((1..=forwarder_count).map(create_address));
     let mut chain = Chain::start(1);
-    let table = ForwarderTable::default();
-    let mut congestion = Congestion::new(&chain.state);
+    let mut table = ForwarderTable::default();
     for accounts in forwarders.chunks(Progress::MAX_LISTED) {
         chain.run_ticks(1, |_, header| {
             header.progress.congested_accounts.push(CongestedAccount {
@@ -236,8 +247,9 @@ fn check_forwarders_are_throttled(forwarder_count: usize) {
             header.progress.forwarding_edges.extend(edges);
             true
         });
-        congestion = Congestion::with_table(&chain.state, &table, |_| None);
+        table.apply_state(&chain.state, &Congestion::new(&chain.state), |_| None);
     }
+    let mut congestion = compute_congestion(&chain, &mut table, |_| None);
     let is_admitted = |account: &&Address| congestion.check_destination(account).is_ok();
     let admitted_count = forwarders.iter().filter(is_admitted).count();
     assert!(admitted_count < forwarders.len());
@@ -250,7 +262,7 @@ fn check_forwarders_are_throttled(forwarder_count: usize) {
         Ok(())
     );
     chain.run_ticks(1, |_, _| true);
-    congestion = Congestion::with_table(&chain.state, &table, |_| None);
+    congestion = compute_congestion(&chain, &mut table, |_| None);
     assert_eq!(congestion.check_destination(&forwarders[0]), Ok(()));
 }
 
@@ -261,7 +273,7 @@ fn ended_rules_lift_the_throttles_of_their_accounts_only() {
         create_address(0),
         Vec::from_iter((1..=2_560).map(create_address)),
     );
-    let (mut chain, table) = (Chain::start(1), ForwarderTable::default());
+    let (mut chain, mut table) = (Chain::start(1), ForwarderTable::default());
     let run_tick = |chain: &mut Chain, accounts: &[Address], ended_accounts: &[Address]| {
         chain.run_ticks(1, |_, header| {
             let progress = &mut header.progress;
@@ -280,9 +292,9 @@ fn ended_rules_lift_the_throttles_of_their_accounts_only() {
     };
     for accounts in forwarders.chunks(Progress::MAX_LISTED) {
         run_tick(&mut chain, accounts, &[]);
-        Congestion::with_table(&chain.state, &table, |_| None);
+        compute_congestion(&chain, &mut table, |_| None);
     }
-    let congestion = Congestion::with_table(&chain.state, &table, |_| None);
+    let congestion = compute_congestion(&chain, &mut table, |_| None);
     // A forwarder that is in the state and in the table is charged once.
     for account in [forwarders.iter().min(), forwarders.iter().max()] {
         let mut throttle = Throttle::default();
@@ -306,7 +318,7 @@ fn ended_rules_lift_the_throttles_of_their_accounts_only() {
                 .map(|certified| certified.header.clone()),
         ))
     };
-    let congestion = Congestion::with_table(&chain.state, &table, get_block);
+    let congestion = compute_congestion(&chain, &mut table, get_block);
     let is_throttled = |account: &Address| congestion.check_destination(account).is_err();
     assert!(!forwarders[..500].iter().any(is_throttled));
     assert!(forwarders[500..].iter().all(is_throttled));
@@ -314,7 +326,7 @@ fn ended_rules_lift_the_throttles_of_their_accounts_only() {
     // Without that block, it learns the forwarders beyond those of the state again.
     run_tick(&mut chain, &[], &forwarders[500..1_000]);
     run_tick(&mut chain, &[], &[]);
-    let congestion = Congestion::with_table(&chain.state, &table, |_| None);
+    let congestion = compute_congestion(&chain, &mut table, |_| None);
     assert!(
         (forwarders[..1_000].iter()).all(|account| congestion.check_destination(account).is_ok())
     );
