@@ -13,4 +13,7 @@ A like wait in snapshot downloads was [fixed earlier](checks-2-silent-snapshot-p
 
 **Cost.** None. The two inherent waits leave little margin.
 
-**Test.** `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`.
+**Open.** A needed verifier whose next block is pruned turns to a snapshot only after its requests to silent providers have timed out. Ending a search once only unreachable providers remain
+shortened that restart from 6 s to 5.04 s. It was not kept, because it still missed the bound, and a distant provider also counts as unreachable during its handshake.
+
+**Tests.** `needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds` is expected to fail. The fix has `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`.

@@ -63,3 +63,23 @@ fn blocks_resume_within_five_seconds_with_slow_syncs() {
         set_max_sync_delay(cluster, 8);
     });
 }
+
+/// checks-2: a replica turns to a snapshot only after its requests for the next block have all ended.
+#[test]
+#[should_panic(expected = "with two silent providers, a verifier that needs snapshots")]
+fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds() {
+    run_scenario(1, crate::create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.kill_node(verifiers[0]);
+        cluster.wait_for_blocks(50, 60_000).await;
+        let silent = [cluster.chain.list_collators(SOURCE)[1], verifiers[1]];
+        cluster.start_fault(&silent, rubicon_simulation::Fault::Pause, 20_000);
+        cluster.start_node(verifiers[0]);
+        let delay_ms = crate::slow_restarts::measure_resumption(cluster).await;
+        assert!(
+            delay_ms <= 5_000,
+            "with two silent providers, a verifier that needs snapshots stalls its shards for {delay_ms} ms"
+        );
+    });
+}
