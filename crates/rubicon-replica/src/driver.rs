@@ -36,6 +36,8 @@ use crate::{
 };
 
 const MAILBOX_CAPACITY: usize = 128;
+/// A term starts slowly if the previous one ended with a timeout less than this long ago.
+const TIMEOUT_MEMORY_MS: u64 = 60_000;
 
 /// An input from another task.
 pub(crate) enum Message {
@@ -80,6 +82,8 @@ pub(crate) struct Driver<A: Application> {
     failover_votes: FailoverVotes,
     /// The final height at the start of this process's last term, and its earlier terms at that height.
     last_term_start: Option<(u64, u32)>,
+    /// When its last term ended, and the work of the block that had timed out then.
+    last_timeout: Option<(MonotonicMs, u64)>,
 }
 
 impl<A: Application> Driver<A> {
@@ -104,6 +108,7 @@ impl<A: Application> Driver<A> {
             timer: None,
             failover_votes: FailoverVotes::default(),
             last_term_start: None,
+            last_timeout: None,
             vote_path,
             process,
             snapshots,
@@ -153,7 +158,12 @@ impl<A: Application> Driver<A> {
     fn follow_term(&mut self) {
         let term = self.machine.get_status().owner_term;
         if term != self.get_mempool().map(|mempool| mempool.term) {
-            let chain = &self.snapshots.chain;
+            let (chain, now_ms) = (&self.snapshots.chain, self.process.runtime.monotonic_ms());
+            if let Some(ended) = self.get_mempool() {
+                let (mempool, now) = ended.lock();
+                let work = mempool.window.get_timed_out_work(now.chain_ms);
+                self.last_timeout = work.map(|work| (now_ms, work)).or(self.last_timeout);
+            }
             let create_mempool = |term| {
                 let height = chain.blocks.read_master_entry(|entry| entry.header.height);
                 let failed_count = (self.last_term_start)
@@ -162,6 +172,14 @@ impl<A: Application> Driver<A> {
                 self.last_term_start = Some((height, failed_count));
                 let mempool = SharedMempool::new(chain.clone(), term);
                 mempool.lock().0.window.set_failed_term_count(failed_count);
+                if let Some((ended_at_ms, work)) = self.last_timeout
+                    && now_ms < ended_at_ms + TIMEOUT_MEMORY_MS
+                {
+                    let count = chain
+                        .blocks
+                        .read_master_entry(|entry| entry.header.external_count);
+                    mempool.lock().0.window.begin_slow_start(work, count);
+                }
                 Arc::new(mempool)
             };
             let mempool = term.map(create_mempool);

@@ -11,8 +11,7 @@ use rubicon_types::ShardId;
 
 use crate::{
     blocks::{BlockStore, create_finality},
-    context::ShardMap,
-    context::wait_for_disk,
+    context::{ShardMap, wait_for_disk},
     master_blocks::restore_master_block,
     process::Process,
 };

@@ -4,7 +4,11 @@ use std::collections::VecDeque;
 
 use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
-use super::{allocator::SHARDS_PER_INBOUND_SHARE, grant::Grant, size::Size};
+use super::{
+    allocator::SHARDS_PER_INBOUND_SHARE,
+    grant::Grant,
+    size::{SIGNATURE_WORK, Size},
+};
 
 /// A window is at least this part of `max_block_work`. Less work costs about as much as an empty block.
 const MIN_WINDOW_DIVISOR: u64 = 500;
@@ -24,6 +28,14 @@ const VOTE_TIME_MARGIN_MS: u64 = TICK_MS / 2;
 const MAX_FIXED_VOTE_TIME_MS: u64 = 2 * TICK_MS;
 /// The number of earlier blocks with whose vote times that of a smaller one is compared.
 const COMPARED_BLOCK_COUNT: usize = 6;
+
+/// After a term that ended with a timeout, the next one starts with this part of that block's work.
+const SLOW_START_DIVISOR: u64 = 16;
+/// Its externals then grow only with the certified blocks, during this many.
+const SLOW_START_BLOCK_COUNT: u64 = 100;
+const LATE_GROWTH_FACTOR: f64 = 1.125;
+/// A third above the work of a payment with one transfer.
+const ESTIMATED_EXTERNAL_WORK: u64 = 4 * SIGNATURE_WORK;
 
 /// What kept further externals out of a block.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -120,6 +132,10 @@ pub struct Window {
     last_latency_ms: u64,
     /// See [`Self::set_failed_term_count`].
     failed_term_count: u32,
+    /// The work of the first block that has timed out since the last certificate.
+    timed_out_work: Option<u64>,
+    /// The limit on a block's externals during a slow start, and its remaining blocks.
+    slow_start: Option<(u64, u64)>,
     /// The work and the vote time of the last few certified blocks.
     recent_votes: VecDeque<(u64, u64)>,
     /// The vote time that blocks of any size have, as with slow disks or distant verifiers; or 0.
@@ -151,6 +167,8 @@ impl Window {
             last_certified_at_ms: 0,
             last_latency_ms: 0,
             failed_term_count: 0,
+            timed_out_work: None,
+            slow_start: None,
             recent_votes: VecDeque::new(),
             fixed_vote_time_ms: 0,
         }
@@ -175,6 +193,23 @@ impl Window {
     /// quarters the first block's inbound budget: a term is too short for the decay to find a size that fits.
     pub fn set_failed_term_count(&mut self, count: u32) {
         self.failed_term_count = count;
+    }
+
+    /// The work of the block whose certificate has timed out or is overdue, unless it is too small to be the cause.
+    pub fn get_timed_out_work(&self, now_ms: u64) -> Option<u64> {
+        let overdue =
+            (self.pending.front()).filter(|block| block.chain_time_ms + 2 * TICK_MS < now_ms);
+        (self.timed_out_work.or(overdue.map(|block| block.work)))
+            .filter(|work| *work > self.min_work)
+    }
+
+    /// Starts far below the `timed_out_work` of this owner's previous term. One block that is far too
+    /// large for the link ends a term, and a block without a backlog lifts the decay.
+    /// It still has room for the `external_count` of the shard's last block, which another owner has sent.
+    pub fn begin_slow_start(&mut self, timed_out_work: u64, external_count: u32) {
+        let carried_work = u64::from(external_count) * ESTIMATED_EXTERNAL_WORK;
+        let work = carried_work.max(timed_out_work / SLOW_START_DIVISOR);
+        self.slow_start = Some((work, SLOW_START_BLOCK_COUNT));
     }
 
     /// The limit on the externals of a block.
@@ -224,7 +259,11 @@ impl Window {
                 grown_work.max(granted.0 / self.contender_count),
                 BindingLimit::Growth,
             ))
-            .min((self.decayed_work, BindingLimit::Decay));
+            .min((self.decayed_work, BindingLimit::Decay))
+            .min((
+                self.slow_start.map_or(u64::MAX, |(work, _)| work),
+                BindingLimit::Decay,
+            ));
         (work.max(self.min_work), limit)
     }
 
@@ -299,7 +338,7 @@ impl Window {
         else {
             return;
         };
-        self.failed_term_count = 0;
+        (self.failed_term_count, self.timed_out_work) = (0, None);
         let latency_ms = now_ms.saturating_sub(chain_time_ms);
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
@@ -309,6 +348,15 @@ impl Window {
         self.update_fixed_vote_time(block.work, vote_time_ms);
         let is_size_harmless = self.fixed_vote_time_ms > 0
             && vote_time_ms <= self.fixed_vote_time_ms + VOTE_TIME_MARGIN_MS;
+        // A late certificate shows no room for twice the work, unless blocks of any size are late.
+        let growth_factor = match latency_ms <= TICK_MS || is_size_harmless {
+            true => EXTERNAL_GROWTH_FACTOR,
+            false => LATE_GROWTH_FACTOR,
+        };
+        self.slow_start = self.slow_start.and_then(|(work, block_count)| {
+            let grown_work = grow_work(Some(block.work), growth_factor);
+            Some((work.max(grown_work), block_count.checked_sub(1)?))
+        });
         if is_size_harmless
             || (latency_ms <= RECOVERED_LATENCY_MS && chain_time_ms < self.grant_bound_until_ms)
         {
@@ -356,6 +404,7 @@ impl Window {
     pub fn abandon_blocks(&mut self, is_master_live: bool) {
         if let Some(block) = self.pending.front().filter(|_| is_master_live) {
             (self.decayed_work, self.resume_block_count) = (block.work / 2, 0);
+            self.timed_out_work.get_or_insert(block.work);
         }
         self.saturated_external_work = Some(0);
         self.pending.clear();

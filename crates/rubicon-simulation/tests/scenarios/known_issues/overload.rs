@@ -1,12 +1,9 @@
 //! Loads within the capacity that are refused or delayed.
 
-use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, run_scenario};
 use rubicon_types::TICK_MS;
 
-use crate::{
-    SOURCE,
-    capacity::{Load, create_parameters, run_load},
-};
+use crate::capacity::{Load, create_parameters, run_load};
 
 /// known-16: unrelated payments wait behind a flood in their connection's queue. The bound is that
 /// of `flood_into_one_shard_is_shed_and_spares_other_payments`.
@@ -49,43 +46,9 @@ fn long_flood_into_one_shard_gets_no_other_payment_refused() {
     });
 }
 
-/// ranges-6: each term starts with blocks that its owner's link cannot carry.
+/// ranges-6: even the smallest window is too large for this link.
 #[test]
 #[should_panic(expected = "an overload of the owners' links lowers the throughput")]
 fn load_above_the_rate_of_the_owners_links_keeps_the_throughput() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let set_rate = |bytes_per_s| {
-            for id in cluster.chain.list_collators(SOURCE) {
-                cluster.fabric.set_uplink_rate(id, bytes_per_s);
-            }
-        };
-        let count_payments = || -> u32 {
-            let blocks = cluster.history.list_blocks(SOURCE);
-            blocks
-                .iter()
-                .map(|entry| entry.block.header.external_count)
-                .sum()
-        };
-        let measure_payments = async |payments_per_s| {
-            cluster.set_traffic(Traffic {
-                payments_per_s,
-                ..Traffic::default()
-            });
-            cluster.sleep_ms(10_000).await;
-            let first_count = count_payments();
-            cluster.sleep_ms(15_000).await;
-            count_payments() - first_count
-        };
-        set_rate(Some(100_000));
-        let normal_count = measure_payments(60).await;
-        assert!(normal_count > 350, "{normal_count}");
-        let count = measure_payments(1_500).await;
-        assert!(
-            2 * count >= normal_count,
-            "an overload of the owners' links lowers the throughput from {normal_count} to {count}"
-        );
-        set_rate(None);
-        cluster.stop_traffic();
-    });
+    crate::slow_links::overload_links(ChainParameters::default());
 }
