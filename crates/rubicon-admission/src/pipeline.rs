@@ -47,7 +47,10 @@ impl<A: Application> AdmissionPipeline<A> {
     pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
         let iter_starts = || context.master.finality().iter_starts_after(0);
         let rules = iter_starts().flat_map(|approved| approved.start.iter_resend_rules());
-        let expiries = iter_starts().flat_map(|approved| approved.start.iter_refused_expiries());
+        let expiries = iter_starts().map(|approved| {
+            let ranges = approved.start.iter_refused_expiries().collect();
+            (ranges, approved.start.get_sender_filter())
+        });
         Self {
             resend_rules: ResendRules::new(rules, expiries.collect()),
             filter: AdmissionFilter::new(context.clone()),

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use rubicon_engine::ExternalSummary;
 use rubicon_shard::mempool::Rejection;
-use rubicon_types::{Hash, ResendRule};
+use rubicon_types::{Hash, ResendRule, SenderFilter};
 
 use crate::refusal::{DROPPED, Refusal};
 
@@ -14,7 +14,7 @@ pub(crate) struct ResendRules {
     /// By shortened id.
     externals: BTreeMap<u64, DroppedExternal>,
     /// They cover the dropped externals that have no [`ResendRule`] for lack of space.
-    refused_expiries: Vec<RangeInclusive<u64>>,
+    refused_expiries: Vec<(Vec<RangeInclusive<u64>>, SenderFilter)>,
 }
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ struct DroppedExternal {
 impl ResendRules {
     pub fn new(
         rules: impl IntoIterator<Item = ResendRule>,
-        refused_expiries: Vec<RangeInclusive<u64>>,
+        refused_expiries: Vec<(Vec<RangeInclusive<u64>>, SenderFilter)>,
     ) -> Self {
         let mut externals = BTreeMap::<_, DroppedExternal>::new();
         for rule in rules {
@@ -52,7 +52,10 @@ impl ResendRules {
         next_sequence: u64,
         is_accepted: impl Fn(&Hash) -> bool,
     ) -> Option<Refusal> {
-        if (self.refused_expiries.iter()).any(|range| range.contains(&summary.expires_at_ms)) {
+        if self.refused_expiries.iter().any(|(ranges, filter)| {
+            (ranges.iter()).any(|range| range.contains(&summary.expires_at_ms))
+                && filter.contains_sender(&summary.sender)
+        }) {
             return Some(DROPPED);
         }
         let short_id = ResendRule::shorten_id(&summary.id);
@@ -87,7 +90,7 @@ mod tests {
                 create_rule(&second, ResendRule::shorten_id(&first.id)),
                 create_rule(&failed, 0),
             ],
-            vec![5..=7],
+            vec![(vec![5..=7], SenderFilter::new(1, [other.sender]))],
         );
         let gap = Some(Rejection::SequenceGap.into());
         assert_eq!(rules.check_external(&second, 0, |_| false), gap);
@@ -104,5 +107,10 @@ mod tests {
             rules.check_external(&summary, 3, |_| false)
         });
         assert_eq!(refusals, [None, Some(DROPPED), Some(DROPPED), None]);
+        let uninvolved = ExternalSummary {
+            expires_at_ms: 5,
+            ..summarize_payment(&create_payment(2, 0))
+        };
+        assert_eq!(rules.check_external(&uninvolved, 0, |_| false), None);
     }
 }

@@ -7,10 +7,12 @@
 use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
-use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule};
+use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule, SenderFilter};
 
 /// The maximum number of expiry ranges that replace the rules which do not fit.
 pub(crate) const MAX_REFUSED_RANGES: usize = 64;
+/// With 5,000 senders, the filter also contains about 1% of the others.
+const MAX_FILTER_WORDS: usize = 1024;
 
 /// An external of a dropped block.
 pub(crate) struct DroppedExternal {
@@ -22,17 +24,29 @@ pub(crate) struct DroppedExternal {
 }
 
 /// Adds the rules for the `externals` that have not expired at `parent_time_ms`, the earliest chain time
-/// after the recovery. If not all fit, it refuses the expiry times of the others.
+/// after the recovery. If not all fit, it refuses the others by sender and expiry time.
 pub(crate) fn add_resend_rules(
     start: &mut EpochStart,
     externals: Vec<DroppedExternal>,
     parent_time_ms: u64,
 ) {
+    let senders = BTreeMap::from_iter((externals.iter()).map(|external| {
+        (
+            ResendRule::shorten_id(&external.summary.id),
+            external.summary.sender,
+        )
+    }));
     let mut rules = list_rules(externals);
     rules.retain(|(expires_at_ms, _)| *expires_at_ms >= parent_time_ms);
     rules.sort_by_key(|&(expires_at_ms, rule)| (Reverse(expires_at_ms), rule));
     let capacity = MAX_DROPPED_BLOCKS - MAX_REFUSED_RANGES - start.dropped_blocks.len();
-    let (listed, excess) = rules.split_at(capacity.min(rules.len()));
+    let word_count = match rules.len() > capacity {
+        true => capacity.min(MAX_FILTER_WORDS),
+        false => 0,
+    };
+    let (listed, excess) = rules.split_at((capacity - word_count).min(rules.len()));
+    let excess_senders = excess.iter().map(|(_, rule)| senders[&rule.id]);
+    start.set_sender_filter(SenderFilter::new(word_count, excess_senders));
     start.set_resend_rules(listed.iter().map(|(_, rule)| *rule));
     let times_ms = excess.iter().rev().map(|(expires_at_ms, _)| *expires_at_ms);
     start.set_refused_expiries(cover_times(times_ms.collect()));
@@ -93,10 +107,11 @@ mod tests {
     #[test]
     fn every_failure_is_restricted_although_the_rules_do_not_fit() {
         const DAY_MS: u64 = 86_400_000;
+        let create_sender = |index: u64| Address(Hash::of(&index.to_be_bytes()).0);
         // Half expire within 5 s, and half a day later.
         let summaries = Vec::from_iter((0..10_000).map(|index: u64| ExternalSummary {
             id: Hash::of(&index.to_le_bytes()),
-            sender: Address([1; 32]),
+            sender: create_sender(index % 2_000),
             sequence: index,
             allows_gaps: false,
             expires_at_ms: index % 2 * DAY_MS + index / 2,
@@ -117,11 +132,19 @@ mod tests {
         add_resend_rules(&mut start, externals.collect(), 0);
         assert!(start.dropped_blocks.len() <= MAX_DROPPED_BLOCKS);
         let rules = BTreeMap::from_iter(start.iter_resend_rules().map(|rule| (rule.id, rule)));
+        let filter = start.get_sender_filter();
+        let others = (2_000..3_000).map(create_sender);
+        assert!(
+            others
+                .filter(|sender| filter.contains_sender(sender))
+                .count()
+                <= 5
+        );
         let is_refused =
             |time_ms| (start.iter_refused_expiries()).any(|range| range.contains(&time_ms));
         assert!(summaries.iter().all(|summary| {
             rules.contains_key(&ResendRule::shorten_id(&summary.id))
-                || is_refused(summary.expires_at_ms)
+                || (is_refused(summary.expires_at_ms) && filter.contains_sender(&summary.sender))
         }));
         assert_eq!(
             [5_000, DAY_MS - 1, DAY_MS + 4_999].map(is_refused),

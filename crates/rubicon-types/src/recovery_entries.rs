@@ -5,7 +5,7 @@
 
 use std::{num::NonZeroU64, ops::RangeInclusive};
 
-use crate::{EpochStart, Hash};
+use crate::{Address, EpochStart, Hash};
 
 const PREFIX: [u8; 15] = [0; 15];
 const NONCE_TAG: u8 = 0;
@@ -14,6 +14,7 @@ const ANCESTOR_TIME_TAG: u8 = 2;
 const RESEND_RULE_TAG: u8 = 3;
 const RESUMPTION_TAG: u8 = 4;
 const REFUSED_EXPIRY_TAG: u8 = 5;
+const SENDER_FILTER_TAG: u8 = 6;
 
 /// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,6 +29,35 @@ impl ResendRule {
     /// The first 8 bytes of `id`, big-endian.
     pub fn shorten_id(id: &Hash) -> u64 {
         u64::from_be_bytes(std::array::from_fn(|index| id.0[index]))
+    }
+}
+
+/// A Bloom filter of senders. Without any word, it contains every sender.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SenderFilter(Vec<u64>);
+
+impl SenderFilter {
+    /// A filter of `word_count` 64-bit words that contains `senders`.
+    pub fn new(word_count: usize, senders: impl IntoIterator<Item = Address>) -> Self {
+        let mut filter = Self(vec![0; word_count]);
+        for sender in senders {
+            if let Some((index, mask)) = filter.locate_bits(&sender) {
+                filter.0[index] |= mask;
+            }
+        }
+        filter
+    }
+
+    /// True of every added sender, and of some others.
+    pub fn contains_sender(&self, sender: &Address) -> bool {
+        (self.locate_bits(sender)).is_none_or(|(index, mask)| self.0[index] & mask == mask)
+    }
+
+    fn locate_bits(&self, sender: &Address) -> Option<(usize, u64)> {
+        let hash = Hash::of(&sender.0);
+        let index = ResendRule::shorten_id(&hash).checked_rem(self.0.len() as u64)?;
+        let mask = (hash.0[8..12].iter()).fold(0, |mask, byte| mask | 1 << (byte % 64));
+        Some((index as usize, mask))
     }
 }
 
@@ -90,7 +120,7 @@ impl EpochStart {
         self.set_values(RESEND_RULE_TAG, pairs.map(join_halves));
     }
 
-    /// The ranges of `expires_at_ms` in which shard owners refuse every external.
+    /// The ranges of `expires_at_ms` in which shard owners refuse the externals of the [filtered senders](Self::get_sender_filter).
     pub fn iter_refused_expiries(&self) -> impl Iterator<Item = RangeInclusive<u64>> {
         (self.iter_values(REFUSED_EXPIRY_TAG).map(split_value)).map(|(first, last)| first..=last)
     }
@@ -99,6 +129,19 @@ impl EpochStart {
     pub fn set_refused_expiries(&mut self, ranges: impl IntoIterator<Item = RangeInclusive<u64>>) {
         let pairs = ranges.into_iter().map(RangeInclusive::into_inner);
         self.set_values(REFUSED_EXPIRY_TAG, pairs.map(join_halves));
+    }
+
+    /// The senders to which the refused expiries apply.
+    pub fn get_sender_filter(&self) -> SenderFilter {
+        let words = self
+            .iter_values(SENDER_FILTER_TAG)
+            .map(|value| split_value(value).1);
+        SenderFilter(words.collect())
+    }
+
+    /// Replaces the filter. Each word takes one entry.
+    pub fn set_sender_filter(&mut self, filter: SenderFilter) {
+        self.set_values(SENDER_FILTER_TAG, (0..).zip(filter.0).map(join_halves));
     }
 
     /// The entries of `dropped_blocks` that name blocks.

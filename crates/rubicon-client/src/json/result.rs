@@ -185,7 +185,7 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
             "the balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
         }
         Reason::Dropped => {
-            "a recovery dropped this payment, and it could now pay twice; it is void once it has expired"
+            "a recovery dropped this payment or one that it resembles, and it could now pay twice; it is void once it has expired"
         }
         Reason::FeeTooHigh => "the chain's fee exceeds the payment's max_fee",
         Reason::UnsupportedFormat => {
