@@ -13,3 +13,6 @@
 **Cost.** After a second recovery from one backup, each such user and gateway operator deletes a file. The scripts of wallets-1 and -5 expect the reader to follow by itself, and so still report a bug.
 
 A gateway forgot a recovery at its restart in the same way. It keeps its epochs in a file of its own, because replicas share the host's `checkpoint.json` and must not refuse the second recovery.
+
+An independent model then showed (branches-1) that one read of a recovery drill made the command line refuse the real chain, with no word of the file. A server that lacks a saved epoch
+now gets a warning that names it, since that server may only be late (`command_names_its_checkpoint_after_a_recovery_drill`).

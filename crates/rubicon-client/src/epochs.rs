@@ -33,9 +33,10 @@ impl Client {
         self.routing().adopt_later_epoch(&Server::new(url)?).await
     }
 
-    /// Compares the known epochs with those of a server, and adds its later ones. It fails with
+    /// Compares the known epochs with those of a server, adds its later ones, and returns the number of its last.
+    /// It fails with
     /// `FAILED_PRECONDITION` if they conflict, as after a second recovery from one backup.
-    pub async fn compare_epochs(&self) -> Result<(), ClientError> {
+    pub async fn compare_epochs(&self) -> Result<u32, ClientError> {
         let servers = self.list_master_sources();
         let mut first_epoch = self.genesis().config.epoch + 1;
         loop {
@@ -52,7 +53,7 @@ impl Client {
             })?;
             match starts.last().map(|approved| approved.start.config.epoch) {
                 Some(epoch) if epoch >= first_epoch => first_epoch = epoch + 1,
-                _ => return Ok(()),
+                _ => return Ok(first_epoch - 1),
             }
         }
     }

@@ -41,16 +41,29 @@ pub fn load_checkpoint(verifier: &Verifier, path: &Path) -> Result<()> {
     }
 }
 
-/// Describes a conflict between the epochs of `client` and of its server. The caller appends the remedy.
-pub async fn find_conflict(client: &Client) -> Option<String> {
-    let error = client.compare_epochs().await.err()?;
-    (error.code == Code::FailedPrecondition).then(|| {
-        format!(
-            "{}. Payments that were reported as final may be missing from it. If the chain's operators \
+/// How the epochs of a client differ from its server's. Each text lacks only the remedy at its end.
+pub enum EpochMismatch {
+    Conflict(String),
+    /// The server lacks an epoch, which it may yet learn.
+    Missing(String),
+}
+
+pub async fn find_mismatch(client: &Client) -> Option<EpochMismatch> {
+    let known_epoch = client.get_base_config().epoch;
+    match client.compare_epochs().await {
+        Ok(epoch) if epoch < known_epoch => Some(EpochMismatch::Missing(format!(
+            "the server is in epoch {epoch}, but epoch {known_epoch} of its chain was verified earlier, so its \
+             answers may be refused. If the chain's operators confirm that they have abandoned that epoch, as after a drill"
+        ))),
+        Err(error) if error.code == Code::FailedPrecondition => {
+            Some(EpochMismatch::Conflict(format!(
+                "{}. Payments that were reported as final may be missing from it. If the chain's operators \
              confirm that they have recovered it from an older backup",
-            error.message
-        )
-    })
+                error.message
+            )))
+        }
+        _ => None,
+    }
 }
 
 /// Calls `save` after `verifier` has learned of an epoch, and again while that returns false.

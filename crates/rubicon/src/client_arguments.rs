@@ -10,7 +10,9 @@ use rubicon_types::{Address, Currency, Hash, SecretKey};
 use crate::spreadsheet::parse_amount;
 use crate::{
     chain_pins::ChainPin,
-    checkpoint_file::{CheckpointArguments, find_conflict, load_checkpoint, save_new_epochs},
+    checkpoint_file::{
+        CheckpointArguments, EpochMismatch, find_mismatch, load_checkpoint, save_new_epochs,
+    },
     output::print_warning,
     state_directory::StateDirectory,
 };
@@ -46,8 +48,13 @@ impl ApiArguments {
         );
         if let Some(path) = path.as_ref().filter(|path| path.exists()) {
             load_checkpoint(&verifier, path)?;
-            if let Some(conflict) = runtime.block_on(find_conflict(&client)) {
-                bail!("{conflict}, delete {}", path.display());
+            let path = path.display();
+            match runtime.block_on(find_mismatch(&client)) {
+                Some(EpochMismatch::Conflict(text)) => bail!("{text}, delete {path}"),
+                Some(EpochMismatch::Missing(text)) => {
+                    print_warning(format_args!("{text}, delete {path}"))
+                }
+                None => {}
             }
         }
         let save_epochs = || {

@@ -18,7 +18,7 @@ use rubicon_runtime::Runtime;
 use rubicon_types::{Membership, Role, Topology};
 use tokio::{sync::watch, time::timeout};
 
-use crate::checkpoint_file::{find_conflict, load_checkpoint, save_new_epochs};
+use crate::checkpoint_file::{EpochMismatch, find_mismatch, load_checkpoint, save_new_epochs};
 
 /// Beside the gateway's configuration.
 const FORK_FILE: &str = "fork_evidence";
@@ -142,7 +142,8 @@ async fn report_conflicts(
         while let Ok(Ok(())) = timeout(DISCOVERY_TIMEOUT, summaries.changed()).await {
             conflict.send_replace(None);
         }
-        let reason = find_conflict(&client).await.map(|conflict| {
+        let reason = find_mismatch(&client).await.map(|mismatch| {
+            let (EpochMismatch::Conflict(conflict) | EpochMismatch::Missing(conflict)) = mismatch;
             format!(
                 "{conflict}, stop this gateway, delete {} and any {}, and start it again",
                 epochs_path.display(),

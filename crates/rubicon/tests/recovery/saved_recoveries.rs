@@ -4,7 +4,11 @@ use std::{fs, process::Command};
 
 use rubicon_deploy::RoleKind;
 
-use crate::{chain::wait_until, known_issues::start_chain};
+use crate::{
+    chain::{Chain, wait_until},
+    common::create_command,
+    known_issues::start_chain,
+};
 
 #[test]
 fn readers_name_the_conflict_after_a_second_recovery_from_one_backup() {
@@ -65,4 +69,28 @@ fn readers_name_the_conflict_after_a_second_recovery_from_one_backup() {
     chain.assert_refusal(&balance, "recovered it from an older backup, delete");
     fs::remove_dir_all(state.path().join("known_chains")).unwrap();
     chain.run_command(&balance);
+}
+
+#[test]
+fn command_names_its_checkpoint_after_a_recovery_drill() {
+    // Equal seeds give equal chain ids.
+    let [(original, _, payee), (drill, ..)] = [42; 2].map(start_chain);
+    drill.supervisor().stop_all().unwrap();
+    drill.run_command("recover resume");
+    drill.start_all();
+    let state = tempfile::tempdir().unwrap();
+    let read_balance = |chain: &Chain| {
+        let url = (chain.deployment().get_gateway_url().unwrap()).replace("127.0.0.1", "0.0.0.0");
+        let arguments = format!(
+            "balance {} --state-dir {} --api {url}",
+            payee.address,
+            state.path().display()
+        );
+        let output = create_command(state.path(), &arguments).output().unwrap();
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let message = read_balance(&drill);
+    assert!(!message.contains("drill"), "{message}");
+    let message = read_balance(&original);
+    assert!(message.contains("as after a drill, delete "), "{message}");
 }
