@@ -13,3 +13,6 @@
 **Cost.** An old block's export reads one block per source, so up to 64 times the data in steady traffic, and fails if a source is pruned everywhere. Blocks of version 3 and later cost nothing.
 
 **Limit.** The SDK behind a gateway does not repeat the comparison, because the gateway would then verify the sources of every source. It trusts the gateway for those credits, as it does for statements.
+
+An independent model then measured (branches-3) 42 s for 60 pruned blocks of 8 shards, where 0.5.0 took 0.4 s. Each source block was first sought on both collators, over new connections.
+The export now asks its own server first, over one connection. The same script took 10.7 s on a busy machine. Only that script tests this.

@@ -1,6 +1,6 @@
 //! Exports a shard's final blocks without gaps or repeats, from whichever server has them.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -68,7 +68,7 @@ impl Client {
             true => Verification::Credits,
             false => Verification::Block,
         };
-        self.start_export(request, window_bytes, verification)
+        self.start_export(request, window_bytes, verification, None)
     }
 
     /// Like [`export_blocks`](Self::export_blocks), but checks only that each header names the
@@ -77,7 +77,7 @@ impl Client {
         &self,
         request: ExportBlocksRequest,
     ) -> Subscription<ExportedBlock> {
-        self.start_export(request, STREAM_WINDOW_BYTES, Verification::ParentHash)
+        self.start_export(request, STREAM_WINDOW_BYTES, Verification::ParentHash, None)
     }
 
     /// The last height of an export without `follow`: `to_height`, or the shard's newest if that is lower.
@@ -124,6 +124,7 @@ impl Client {
         request: ExportBlocksRequest,
         window_bytes: u32,
         verification: Verification,
+        source_server: Option<Arc<Server>>,
     ) -> Subscription<ExportedBlock> {
         let client = self.clone();
         Subscription::start(|output| async move {
@@ -132,6 +133,7 @@ impl Client {
                 client,
                 request,
                 verification,
+                source_server,
                 output,
                 window_bytes,
                 previous_hash: None,
@@ -149,6 +151,9 @@ struct BlockFollower {
     /// `from_height` is the next block to deliver.
     request: ExportBlocksRequest,
     verification: Verification,
+    /// Set for the source block of another export's credits. That export's server is asked first, because
+    /// the collators have usually pruned such a block, and look for it elsewhere before they say so.
+    source_server: Option<Arc<Server>>,
     output: Output<ExportedBlock>,
     window_bytes: u32,
     /// The hash of the last delivered header.
@@ -169,6 +174,9 @@ impl BlockFollower {
             self.request.to_height = Some(end.await?);
             // The server that is asked may not have that height yet.
             (self.request.follow, failure_timeout) = (true, READ_TIMEOUT);
+        }
+        if let Some(server) = self.source_server.clone() {
+            let _ = self.read_from_server(&server, 1).await;
         }
         let (mut backoff, mut failure_duration) = (Backoff::default(), Duration::ZERO);
         while !self.is_complete() {
@@ -245,10 +253,14 @@ impl BlockFollower {
 
     async fn read_from_server(
         &mut self,
-        server: &Server,
+        server: &Arc<Server>,
         max_block_count: u64,
     ) -> Result<(), ClientError> {
-        let mut stub = server.open_stub_with_window(self.window_bytes);
+        let mut stub = match self.source_server {
+            // A connection per source block would use up the local ports.
+            Some(_) => server.get_stream_stub(),
+            None => server.open_stub_with_window(self.window_bytes),
+        };
         let request = ExportBlocksRequest {
             include_proof: self.request.include_proof || self.verification >= Verification::Block,
             ..self.request
@@ -285,14 +297,18 @@ impl BlockFollower {
             let delay = wait_start.map_or(Duration::ZERO, |start| start.elapsed());
             accumulated_delay =
                 (accumulated_delay + delay).saturating_sub(Duration::from_millis(TICK_MS));
-            self.deliver_block(block).await?;
+            self.deliver_block(server, block).await?;
         }
         Ok(())
     }
 
     /// Checks `block` and passes it on. It fails if the server is at fault, and sets `fatal_error`
     /// if no server could help.
-    async fn deliver_block(&mut self, mut block: ExportedBlock) -> Result<(), ClientError> {
+    async fn deliver_block(
+        &mut self,
+        server: &Arc<Server>,
+        mut block: ExportedBlock,
+    ) -> Result<(), ClientError> {
         let header: Header = decode(&block.header).map_err(ClientError::from_response)?;
         if (header.shard, header.height) != (self.shard, block.height) {
             return Err(ClientError::from_response(format!(
@@ -302,7 +318,7 @@ impl BlockFollower {
         }
         block.shard = self.request.shard;
         if self.verification >= Verification::Block {
-            block.master_height = self.verify_block(&block, header.clone()).await?;
+            block.master_height = self.verify_block(server, &block, header.clone()).await?;
         }
         let previous_hash = self.previous_hash.replace(header.hash());
         if previous_hash.is_some_and(|hash| hash != header.parent_hash) {
@@ -325,6 +341,7 @@ impl BlockFollower {
     /// Returns the height of the master block that made `block` final.
     async fn verify_block(
         &self,
+        server: &Arc<Server>,
         block: &ExportedBlock,
         header: Header,
     ) -> Result<u64, ClientError> {
@@ -345,7 +362,7 @@ impl BlockFollower {
                 stream::iter(verified.unproved_credits)
                     .map(Ok)
                     .try_for_each_concurrent(MAX_CONCURRENT_SOURCES, |(source, credits)| {
-                        self.verify_credits(source, credits)
+                        self.verify_credits(server, source, credits)
                     })
                     .await?;
             }
@@ -368,6 +385,7 @@ impl BlockFollower {
     /// Fails unless the block at `height` of `shard` emitted `credits`.
     async fn verify_credits(
         &self,
+        server: &Arc<Server>,
         (shard, height): (ShardId, u64),
         credits: UnprovedCredits,
     ) -> Result<(), ClientError> {
@@ -377,8 +395,12 @@ impl BlockFollower {
             to_height: Some(height),
             ..ExportBlocksRequest::default()
         };
-        let mut blocks =
-            (self.client).start_export(request, self.window_bytes, Verification::Block);
+        let mut blocks = (self.client).start_export(
+            request,
+            self.window_bytes,
+            Verification::Block,
+            Some(server.clone()),
+        );
         let source = blocks.recv().await.map_err(|error| {
             ClientError::new(
                 error.code,

@@ -95,7 +95,7 @@ impl Server {
         self.call_stub.get_or_init(|| self.open_stub()).clone()
     }
 
-    /// The shared connection for single payments, whose calls stay open.
+    /// The shared connection for single payments, whose calls stay open, and for single blocks.
     pub fn get_stream_stub(&self) -> Stub {
         self.stream_stub.get_or_init(|| self.open_stub()).clone()
     }
