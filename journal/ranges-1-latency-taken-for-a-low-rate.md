@@ -18,4 +18,5 @@ and so never reached the tip at 450 ms; a refusal is now remembered for 60 s.
 
 **Cost.** A new peer request, and up to 32 MiB in flight.
 
-**Open.** The case resumes after about 8 s, which includes the dials, the master chain's catch-up and TCP's slow start.
+**Open.** The case resumes after 8.4 to 10.7 s (five runs on a busy machine), against 7.7 s in one run before the window. Of that, 1.5 s precede the master chain's sync, and
+1.5 s follow the shards'. The first response of 1 MiB takes 3 to 4 s, probably because of TCP's slow start. Spreading one shard's range over several connections was not tried.
