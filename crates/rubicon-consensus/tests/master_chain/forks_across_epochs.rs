@@ -122,36 +122,44 @@ fn collator_that_knows_a_later_epoch_halts_the_fork() {
     }
 }
 
+/// Like [`create_fork`], after the running branch has started the same epoch from a later parent.
+async fn create_fork_with_two_starts(
+    context: SimulatedContext,
+) -> (Cluster, FinalityVerifier, ProvenBlock) {
+    let (mut cluster, verifier, newest) = create_fork(context, StartReason::Migration).await;
+    cluster
+        .sleep_ms(1_100 - cluster.runtime.now_ms() % 600)
+        .await;
+    // The cluster does not tell the views of two epochs apart.
+    cluster.observations.lock().allows_conflicts = true;
+    let parent = cluster.get_chain(0).get_state();
+    let start = EpochStart {
+        parent_height: parent.height,
+        parent_hash: parent.block_hash,
+        ..verifier.list_epoch_starts().remove(0).start
+    };
+    let approve = |index: u16| start.approve(index, &derive_key(index.into()));
+    let starts = [ApprovedEpochStart::new(
+        start.clone(),
+        (0..4).map(approve).collect(),
+    )];
+    for node in 0..ARCHIVER.0.into() {
+        let store = cluster.get_process(node).store.as_ref().unwrap();
+        append_epoch_starts(store, &starts, 2);
+        store.sync().await.unwrap();
+    }
+    cluster.crash_all();
+    for node in 0..ARCHIVER.0.into() {
+        cluster.start_node(node).await;
+    }
+    cluster.wait_for_progress(5_000).await;
+    (cluster, verifier, newest)
+}
+
 #[test]
 fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
     simulate(1, |context| async move {
-        let (mut cluster, verifier, newest) = create_fork(context, StartReason::Migration).await;
-        cluster
-            .sleep_ms(1_100 - cluster.runtime.now_ms() % 600)
-            .await;
-        // The cluster does not tell the views of two epochs apart.
-        cluster.observations.lock().allows_conflicts = true;
-        let parent = cluster.get_chain(0).get_state();
-        let start = EpochStart {
-            parent_height: parent.height,
-            parent_hash: parent.block_hash,
-            ..verifier.list_epoch_starts().remove(0).start
-        };
-        let approve = |index: u16| start.approve(index, &derive_key(index.into()));
-        let starts = [ApprovedEpochStart::new(
-            start.clone(),
-            (0..4).map(approve).collect(),
-        )];
-        for node in 0..ARCHIVER.0.into() {
-            let store = cluster.get_process(node).store.as_ref().unwrap();
-            append_epoch_starts(store, &starts, 2);
-            store.sync().await.unwrap();
-        }
-        cluster.crash_all();
-        for node in 0..ARCHIVER.0.into() {
-            cluster.start_node(node).await;
-        }
-        cluster.wait_for_progress(5_000).await;
+        let (mut cluster, verifier, newest) = create_fork_with_two_starts(context).await;
         let network = cluster.fabric.start_node(&cluster.runtime, ARCHIVER);
         Witness::start(&cluster.runtime, &network, verifier).record_block(Some(newest));
         cluster.sleep_ms(10_000).await;
@@ -161,4 +169,39 @@ fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
         );
         check_halt(&mut cluster, 6).await;
     });
+}
+
+/// Expected failures for the README's known issues.
+mod known_issues {
+    use super::*;
+
+    /// operations-7: a running validator compares its starts only with those of archivers and indexers.
+    #[test]
+    #[should_panic(expected = "a fork whose other start only a collator knows runs on")]
+    fn collator_halts_a_fork_with_two_starts() {
+        simulate(1, |context| async move {
+            let (mut cluster, verifier, newest) = create_fork_with_two_starts(context).await;
+            cluster.crash_node(5);
+            let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
+            let starts = verifier.list_epoch_starts();
+            // A report ends with `lacks_chain`.
+            let report = encode(&(&starts, Some(newest), false));
+            for (channel, response) in [
+                (Channel::Epoch, encode(&starts)),
+                (Channel::WitnessReport, report),
+            ] {
+                let mut requests = network.serve(channel);
+                cluster.runtime.spawn("intact_collator", async move {
+                    while let Some((_, _, responder)) = requests.recv().await {
+                        responder.respond(response.clone().into());
+                    }
+                });
+            }
+            cluster.sleep_ms(30_000).await;
+            assert!(
+                cluster.get_chain(0).get_fork_evidence().is_some(),
+                "a fork whose other start only a collator knows runs on"
+            );
+        });
+    }
 }
