@@ -15,5 +15,6 @@ of the collators can make a reboot of a quorum need `confirm-clock`.
 
 **If the clocks still step back,** because the operators confirm a clock that is behind or at most half of the collators keep running, a shard waited that long. Its owner and its replicas now forget
 the uncertified proposals that are over 2 s in the future. One vote per tick only limits an owner's rate; the master chain decides between blocks.
+Its payments [still wait](quorums-1-expired-payment-after-a-clock-step.md).
 
 **Tests.** `shard_resumes_after_all_but_its_collator_reboot_with_slow_clocks`, `proposals_from_before_a_step_back_of_the_clock_outrank_no_later_one`, `running_processes_keep_rebooted_validators_from_moving_chain_time_back` and `collators_add_up_to_5_s_to_a_proposal_and_prevent_an_earlier_one`.

@@ -16,6 +16,7 @@ A timeout learned from late votes was rejected, because it would outlast the fau
 If only a shard's committee needs the slow validator, the master chain is fast, and the shard changes its owner every 3 s, so no timeout of the owner helps. The slow verifier dropped each
 block when the next attempt arrived. It now votes for it after the sync, and the leader [still has the other votes](known-15-replaced-tick-votes.md). That works for the last four attempts,
 which is about 6 s from a tick to the vote.
+`shard_advances_with_syncs_of_eight_seconds_in_its_committee` is expected to fail.
 
 **Cost.** While the extension lasts, a leader that answers probes but does not propose is replaced later.
 

@@ -55,7 +55,12 @@ impl<B: BatchSummary> Draft<B> {
     }
 
     /// Asks for externals if a flush is due. The flush at the tick waits until `may_seal`.
-    pub fn request_flush(&mut self, context: &mut Context<B>, may_seal: bool) {
+    pub fn request_flush(
+        &mut self,
+        context: &mut Context<B>,
+        may_seal: bool,
+        takes_externals: bool,
+    ) {
         let chain_time_ms = self.proposal.chain_time_ms;
         let is_last_flush = context.poll_chain_time(chain_time_ms);
         let is_due = match is_last_flush {
@@ -73,7 +78,8 @@ impl<B: BatchSummary> Draft<B> {
                 chain_time_ms,
                 is_last_flush,
                 parent_master_ref: self.parent_master_ref,
-                batch_count: MAX_BLOCK_BATCHES - self.batches.len(),
+                batch_count: usize::from(takes_externals)
+                    * (MAX_BLOCK_BATCHES - self.batches.len()),
                 external_work: max_block_work.saturating_sub(queue_work),
             }));
         }

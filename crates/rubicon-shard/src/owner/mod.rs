@@ -31,6 +31,8 @@ const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
 /// After this many timeouts, the owner waits for a master block. Every replica keeps each attempt until its height is final.
 const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
+/// The validators start further back only if their operators have confirmed the time.
+const MAX_UNCONFIRMED_STEP_MS: u64 = 3_600_000;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
@@ -42,6 +44,11 @@ pub(crate) struct Owner<B> {
     draft: Option<Draft<B>>,
     /// The chain time of the last sealed proposal. Verifiers accept one per tick.
     sealed_tick_ms: u64,
+    /// The chain clock at the last decision.
+    clock_ms: u64,
+    /// The time from which the chain clock has stepped back. Earlier blocks take no externals, because
+    /// that time may have been right, and they would execute expired ones.
+    stepped_from_ms: u64,
     /// The tick of the last `aborted` event, so that retries within a tick log once.
     aborted_tick_ms: u64,
     /// The attempts that have timed out since the master chain reached `master_height`.
@@ -61,6 +68,8 @@ impl<B: BatchSummary> Owner<B> {
             attempts: VecDeque::new(),
             draft: None,
             sealed_tick_ms,
+            clock_ms: 0,
+            stepped_from_ms: 0,
             aborted_tick_ms: 0,
             timeout_count: 0,
             master_height: 0,
@@ -86,10 +95,9 @@ impl<B: BatchSummary> Owner<B> {
                 self.master_delay_ms = context.now.chain_ms.saturating_sub(context.master.time_ms);
             }
         }
-        if has_clock_stepped_back(self.sealed_tick_ms, context.now.chain_ms) {
-            self.sealed_tick_ms = context.now.tick_ms();
-            let certified = self.attempts.iter().filter(|entry| entry.is_certified());
-            self.abandon_from(context, certified.count(), "clock_stepped");
+        let previous_ms = std::mem::replace(&mut self.clock_ms, context.now.chain_ms);
+        if has_clock_stepped_back(previous_ms, self.clock_ms) {
+            self.handle_clock_step(context, previous_ms);
         }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
@@ -104,7 +112,24 @@ impl<B: BatchSummary> Owner<B> {
         self.open_draft(context, final_height, limiter);
         let may_seal = self.attempts.back().is_none_or(Attempt::is_certified);
         if let Some(draft) = &mut self.draft {
-            draft.request_flush(context, may_seal);
+            let takes_externals = draft.proposal.chain_time_ms >= self.stepped_from_ms;
+            draft.request_flush(context, may_seal, takes_externals);
+        }
+    }
+
+    /// Resumes at the current tick, after the chain clock has stepped back from `previous_ms`.
+    fn handle_clock_step(&mut self, context: &mut Context<B>, previous_ms: u64) {
+        self.sealed_tick_ms = context.now.tick_ms();
+        let certified = self.attempts.iter().filter(|entry| entry.is_certified());
+        self.abandon_from(context, certified.count(), "clock_stepped");
+        let step_ms = previous_ms - self.clock_ms;
+        if step_ms <= MAX_UNCONFIRMED_STEP_MS {
+            self.stepped_from_ms = self.stepped_from_ms.max(previous_ms);
+            tracing::warn!(
+                shard = context.config.shard.0,
+                step_ms,
+                "the chain clock has stepped back; blocks take no payments for step_ms"
+            );
         }
     }
 

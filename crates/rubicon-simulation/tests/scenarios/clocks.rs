@@ -1,6 +1,7 @@
 //! Steps and drift of the nodes' clocks.
 
 use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::{Action, Recipient};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, TICK_MS};
 
@@ -306,6 +307,31 @@ fn shard_resumes_after_all_but_its_collator_reboot_with_slow_clocks() {
                 has_resumed,
                 "a shard makes no block after its clock stepped back"
             );
+            // Its payments wait for as long as the step, which is the known issue core-3.
+            cluster.sleep_ms(lag_ms.unsigned_abs()).await;
         });
     }
+}
+
+#[test]
+fn owner_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slow_clocks() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let recipient = Recipient {
+            address: cluster.chain.get_address(SOURCE, 1),
+            amount: 1,
+        };
+        // It expires after 20 s.
+        let content = cluster.create_content(key, Action::Transfers(vec![recipient]));
+        let mut nodes = cluster.chain.list_nodes();
+        nodes.retain(|id| *id != cluster.get_owner(SOURCE));
+        reboot_with_lag(cluster, &nodes, 43_000).await;
+        assert!(shard_resumes_within(cluster, 10_000).await);
+        cluster.sleep_ms(3_000).await;
+        let payment = cluster.submit_content(&content, key);
+        wait_for_answer(cluster, payment, PaymentStatus::Expired, 60_000).await;
+        // Payments resume once chain time has made up for the step.
+        cluster.sleep_ms(25_000).await;
+    });
 }

@@ -59,7 +59,7 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
         )
         .await;
         let nodes = cluster.chain.list_nodes();
-        cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 120_000);
+        cluster.start_fault(&nodes, Fault::SlowDisk(Duration::from_millis(80)), 150_000);
         let mut within_budget_at_ms = vec![cluster.get_elapsed_ms(); nodes.len()];
         let mut check_disks = || {
             let now_ms = cluster.get_elapsed_ms();

@@ -31,3 +31,15 @@ fn expired_payment_stays_void_after_a_reboot_with_slow_clocks() {
         });
     }
 }
+
+/// core-3: an owner whose clock has stepped back cannot execute payments without risking expired ones.
+#[test]
+#[should_panic(expected = "waiting until a new payment between each pair of shards settles")]
+fn payments_resume_after_all_but_an_owner_reboot_with_slow_clocks() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let mut nodes = cluster.chain.list_nodes();
+        nodes.retain(|id| *id != cluster.get_owner(SOURCE));
+        reboot_with_lag(cluster, &nodes, 43_000).await;
+    });
+}

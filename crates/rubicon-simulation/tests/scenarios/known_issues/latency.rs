@@ -83,3 +83,26 @@ fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds(
         );
     });
 }
+
+/// storage-5: the leader keeps the votes for only the last four attempts of a shard.
+#[test]
+#[should_panic(expected = "with syncs of 8 s in its committee, the shard has stopped")]
+fn shard_advances_with_syncs_of_eight_seconds_in_its_committee() {
+    let parameters = ChainParameters {
+        validator_count: 7,
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.kill_node(verifiers[0]);
+        let set_sync_delay = |delay| cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
+        set_sync_delay(std::time::Duration::from_secs(8));
+        cluster.sleep_ms(10_000).await;
+        assert!(
+            shard_resumes_within(cluster, 60_000).await,
+            "with syncs of 8 s in its committee, the shard has stopped"
+        );
+        set_sync_delay(std::time::Duration::from_millis(1));
+    });
+}

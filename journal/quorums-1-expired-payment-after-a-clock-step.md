@@ -1,0 +1,14 @@
+# quorums-1: an owner that had kept the right time executed an expired payment
+
+**Found by** an independent model that tested the fix of [core-3](core-3-running-clocks-ignored.md), which caused it for a shard with one collator.
+
+**How it showed.** The validators rebooted with clocks 40 s behind while the owner kept running. A payment settled 19 s after its expiry.
+
+**Cause.** The owner followed the validators back and resumed at once. Its stall had been what kept such payments out. With two collators, the standby had always taken over and executed them.
+
+**Fix.** The owner makes blocks at once, but they take no payments until the chain clock is back at the time from which it stepped. It thereby keeps the shard, and executes credits.
+
+**Cost.** The shard's payments wait for as long as the error, now also with a standby, and also after `confirm-clock` has moved the time back by under an hour. Restarting the owner ends the wait.
+Chain time stays behind, so a payment that expires after the step can still execute late ([suspected-3](suspected-3-half-of-the-clocks.md)).
+
+**Test.** `owner_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slow_clocks`. `payments_resume_after_all_but_an_owner_reboot_with_slow_clocks` shows the cost, and is expected to fail.
