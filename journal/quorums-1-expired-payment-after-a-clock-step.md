@@ -12,3 +12,6 @@
 Chain time stays behind, so a payment that expires after the step can still execute late ([suspected-3](suspected-3-half-of-the-clocks.md)).
 
 **Test.** `owner_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slow_clocks`. `payments_resume_after_all_but_an_owner_reboot_with_slow_clocks` shows the cost, and is expected to fail.
+
+The same reading showed that a proposal's id can now repeat, so a slow sync from before the step could have marked the new block durable. Only an id's last outstanding sync now counts
+(`sync_from_before_a_step_back_of_the_clock_makes_no_new_block_durable`).

@@ -205,6 +205,7 @@ impl Builder {
             Ok(None) => {}
             Ok(Some(header)) => {
                 candidate.stage = Stage::Built(header.clone());
+                context.pending_syncs.push((id, header.epoch));
                 context.push_action(Action::SyncLog(id, header.epoch));
             }
             Err(BuildError::Plan(PlanError::Missing(input))) => {

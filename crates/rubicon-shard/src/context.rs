@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rubicon_master::{MasterState, OwnerFault, ShardEntry};
 use rubicon_types::{Header, Limits, MonotonicMs, NodeId, TICK_MS};
 
-use crate::{action::Action, config::ShardConfig, event::InboundView};
+use crate::{action::Action, config::ShardConfig, event::InboundView, proposal::ProposalId};
 
 /// A reading of the process's clocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,6 +31,8 @@ pub(crate) struct Context<B> {
     /// The number of changes of `inbound`.
     pub inbound_version: u64,
     pub actions: VecDeque<Action<B>>,
+    /// The arguments of each outstanding [`Action::SyncLog`].
+    pub pending_syncs: Vec<(ProposalId, u32)>,
     /// The earliest monotonic time that a pending decision waits for.
     pub deadline_ms: Option<MonotonicMs>,
 }

@@ -104,6 +104,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 inbound: InboundView::default(),
                 inbound_version: 0,
                 actions: VecDeque::new(),
+                pending_syncs: Vec::new(),
                 deadline_ms: None,
             },
             candidates: Candidates::new(),
@@ -340,6 +341,14 @@ impl<B: BatchSummary> ShardMachine<B> {
     }
 
     fn handle_log_sync(&mut self, id: ProposalId, epoch: u32) {
+        let syncs = &mut self.context.pending_syncs;
+        if let Some(index) = syncs.iter().position(|sync| *sync == (id, epoch)) {
+            syncs.swap_remove(index);
+        }
+        // An id can repeat after a step back of the clock. Only its last sync covers the new block.
+        if syncs.contains(&(id, epoch)) {
+            return;
+        }
         (self.candidates).vote_for_replaced_block(&mut self.context, id, epoch);
         if let Some(candidate) = self.candidates.find_by_id(id)
             && let Stage::Built(header) = &candidate.stage

@@ -57,6 +57,28 @@ fn proposals_from_before_a_step_back_of_the_clock_outrank_no_later_one() {
 }
 
 #[test]
+fn sync_from_before_a_step_back_of_the_clock_makes_no_new_block_durable() {
+    let create_proposal = |tick_count| Proposal {
+        chain_time_ms: START_MS + tick_count * TICK_MS,
+        ..create_sealed(&[], 0)
+    };
+    let (mut replica, id) = (
+        Replica::start_at(VERIFIER, 50 * TICK_MS),
+        create_proposal(50).id(),
+    );
+    for _ in 0..2 {
+        replica.clock_lag_ms = 50 * TICK_MS;
+        replica.receive_proposal(create_proposal(50));
+        replica.clock_lag_ms = 0;
+        replica.receive_proposal(create_proposal(50));
+        assert_eq!(replica.finish_block(2), "SyncLog");
+    }
+    replica.handle_event(Event::SignaturesChecked(id, true));
+    let actions = [(); 2].map(|()| replica.handle_event(Event::LogSynced(id, 1)));
+    assert_eq!(actions, ["", "SendVote"]);
+}
+
+#[test]
 fn invalid_signature_prevents_the_vote() {
     let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
     replica.handle_event(Event::SignaturesChecked(id, false));
