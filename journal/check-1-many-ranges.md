@@ -17,4 +17,4 @@ On cores that were shared with builds, the shard made no block for 47 s and for 
 
 **Cost.** After such terms, whatever their cause, a long backlog starts at an eighth of the grant.
 
-**Test.** `failed_terms_shrink_the_inbound_budget_until_a_block_is_certified`. No test shows the whole stall.
+**Test.** `failed_terms_shrink_the_inbound_budget_until_a_block_is_certified` and `first_block_after_failed_terms_has_a_smaller_inbound_budget`. No test shows the whole stall.

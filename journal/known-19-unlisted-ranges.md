@@ -10,7 +10,7 @@
 A proof exists only once its recipients have their credits, so a waiting client asks about an address that nobody has paid. Servers of 0.5.0 answer that too.
 
 An independent model then showed (ranges-3) that after a bounce every such proof ended at the same old block. The probe now names the newest segment.
-It also showed (ranges-5) that a gateway sent one probe per waiting request, which delayed other proofs by 4 s. A client's waiting payments now share one. Only that script tests it.
+It also showed (ranges-5) that a gateway sent one probe per waiting request, which delayed other proofs by 4 s. A client's waiting payments now share one. Its test is `waiting_payments_share_one_probe_per_block`.
 
 **Cost.** A response of up to 250 KB per block and waiting client, only while over 128 ranges are open.
 

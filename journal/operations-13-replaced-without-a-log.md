@@ -11,4 +11,4 @@ and also after the first answer.
 
 **Cost.** None.
 
-**Test.** `process_without_its_log_trusts_only_blocks_of_the_validators_that_it_knows`.
+**Test.** `process_without_its_log_trusts_only_blocks_of_the_validators_that_it_knows`, and `removed_validator_with_an_empty_disk_learns_that_it_has_left` on real processes.

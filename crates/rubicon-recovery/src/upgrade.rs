@@ -17,7 +17,9 @@ use rubicon_master::{
 };
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
-use rubicon_types::{EpochStart, RECONFIGURABLE_VERSION, SecretKey, StartReason, decode, encode};
+use rubicon_types::{
+    EpochStart, Genesis, RECONFIGURABLE_VERSION, SecretKey, StartReason, decode, encode,
+};
 
 use crate::{
     Plan, Sources,
@@ -150,7 +152,7 @@ impl Plan {
                 );
                 Ok(())
             };
-            self.access_store(runtime, &config, check_log).await?;
+            access_store(runtime, &self.deployment.genesis, &config, check_log).await?;
         }
         keys.iter().try_for_each(|key| self.write_approval(key))
     }
@@ -209,7 +211,7 @@ impl Plan {
                 }
                 Ok(())
             };
-            self.access_store(runtime, &config, append_records).await?;
+            access_store(runtime, &self.deployment.genesis, &config, append_records).await?;
             let marker_path = path.join(APPROVAL_MARKER_FILE);
             if marker_path.exists() {
                 fs::remove_file(&marker_path)?;
@@ -238,29 +240,24 @@ impl Plan {
         );
         Ok((certificate, blocks))
     }
+}
 
-    /// Opens the store of a stopped process for writing, which also detects a restored directory.
-    async fn access_store(
-        &self,
-        runtime: &Runtime,
-        config: &NodeConfig,
-        access: impl AsyncFnOnce(&Store) -> Result<()>,
-    ) -> Result<()> {
-        let disk = Arc::new(FileDisk::open(&config.data_directory)?);
-        let store = create_store(
-            runtime,
-            disk.clone(),
-            &self.deployment.genesis,
-            config.disk_budget_bytes(),
-        )?;
-        // It releases no segment, so nothing is pruned.
-        let pruner = store.register_pruner("upgrade");
-        let result = access(&store).await;
-        store.close().await?;
-        drop((store, pruner));
-        release_disk(runtime, disk).await?;
-        result
-    }
+/// Opens the store of a stopped process for writing, which also detects a restored directory.
+async fn access_store(
+    runtime: &Runtime,
+    genesis: &Genesis,
+    config: &NodeConfig,
+    access: impl AsyncFnOnce(&Store) -> Result<()>,
+) -> Result<()> {
+    let disk = Arc::new(FileDisk::open(&config.data_directory)?);
+    let store = create_store(runtime, disk.clone(), genesis, config.disk_budget_bytes())?;
+    // It releases no segment, so nothing is pruned.
+    let pruner = store.register_pruner("upgrade");
+    let result = access(&store).await;
+    store.close().await?;
+    drop((store, pruner));
+    release_disk(runtime, disk).await?;
+    result
 }
 
 /// Returns once the directory is unlocked. The tasks of a closed store hold `disk` until they end.
@@ -339,20 +336,37 @@ fn get_proposal(certificate: &QuorumCertificate) -> Option<Proposal> {
 #[cfg(test)]
 mod tests {
     use rubicon_runtime::RuntimeConfig;
+    use rubicon_types::EpochConfig;
+    use serde_json::json;
 
     use super::*;
 
     #[test]
     fn directory_is_unlocked_only_after_its_last_user_ends() {
         let directory = tempfile::tempdir().unwrap();
+        let genesis = Genesis {
+            name: "test".into(),
+            is_test_chain: true,
+            config: EpochConfig::new(0),
+            shards: Vec::new(),
+        };
+        let fields = json!({
+            "name": "verifier", "role": "verifier", "data_directory": directory.path(),
+            "genesis_file": "", "topology_file": "", "key_file": "",
+        });
+        let config: NodeConfig = serde_json::from_value(fields).unwrap();
         let result = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-            let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
-            let (held_disk, delay) = (disk.clone(), runtime.clone());
-            runtime.spawn("store_task", async move {
-                delay.sleep(Duration::from_millis(50)).await;
-                drop(held_disk);
-            });
-            release_disk(&runtime, disk).await.unwrap();
+            let hold_store = async |store: &Store| {
+                let (held_store, delay) = (store.clone(), runtime.clone());
+                runtime.spawn("store_task", async move {
+                    delay.sleep(Duration::from_secs(1)).await;
+                    drop(held_store);
+                });
+                Ok(())
+            };
+            access_store(&runtime, &genesis, &config, hold_store)
+                .await
+                .unwrap();
             FileDisk::open(directory.path()).unwrap();
         });
         result.unwrap();

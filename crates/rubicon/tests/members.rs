@@ -1,6 +1,8 @@
 //! Members join and leave a running devnet, while a client keeps paying.
 
 mod common;
+#[path = "members/lost_logs.rs"]
+mod lost_logs;
 
 use std::{
     fs,
@@ -114,6 +116,18 @@ fn sign_change(directory: &Path) {
     }
 }
 
+/// Creates the directory `new` with the public files of `chain`.
+fn copy_public_files(directory: &Path) {
+    fs::create_dir(directory.join("new")).unwrap();
+    for name in ["genesis.json", "topology.json"] {
+        fs::copy(
+            directory.join("chain").join(name),
+            directory.join("new").join(name),
+        )
+        .unwrap();
+    }
+}
+
 fn get_status(devnet: &Devnet) -> Value {
     parse_json(&devnet.run_client("status --json"))
 }
@@ -185,14 +199,7 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
     let temporary_directory = TempDir::new().unwrap();
     let directory = temporary_directory.path();
     let devnet = Devnet::start(directory, "--shards 2 --validators 4");
-    fs::create_dir(directory.join("new")).unwrap();
-    for name in ["genesis.json", "topology.json"] {
-        fs::copy(
-            directory.join("chain").join(name),
-            directory.join("new").join(name),
-        )
-        .unwrap();
-    }
+    copy_public_files(directory);
     let mut host = NewHost::create(directory, "new --name new", "--verifiers 1 --collators 1");
     for (flags, expected_error) in [
         ("--remove-validator 0,1", "the limit is 1"),

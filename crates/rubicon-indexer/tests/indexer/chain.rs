@@ -1,4 +1,4 @@
-//! A two-shard chain built with the real engine. Every master block finalizes one block of each shard.
+//! A two-shard chain built with the real engine. Every tick makes one block of each shard.
 
 use std::sync::Arc;
 
@@ -96,6 +96,7 @@ pub struct MockChain {
     shards: Vec<(PaymentsState, InboundQueue)>,
     master_state: MasterState,
     pool: Vec<SignedPayment>,
+    pending_blocks: Vec<PaymentsBlock>,
     sequence: u64,
 }
 
@@ -123,6 +124,7 @@ impl MockChain {
                 .map(|state| (state, InboundQueue::new()))
                 .collect(),
             pool: Vec::new(),
+            pending_blocks: Vec::new(),
             sequence: 0,
         }
     }
@@ -200,18 +202,16 @@ impl MockChain {
 
     pub fn run_ticks(&mut self, count: usize) {
         for _ in 0..count {
-            self.time_ms += TICK_MS;
-            let (blocks, traces): (Vec<_>, _) = (0..SHARD_COUNT)
-                .map(|shard| self.build_block(ShardId(shard)))
-                .unzip();
-            self.traces.push(traces);
+            self.build_blocks();
+            let mut blocks = std::mem::take(&mut self.pending_blocks);
+            blocks.sort_by_key(|block| block.header.shard);
             self.finalize_blocks(&blocks);
             let height = self.master_state.height;
             for (shard, (_, queue)) in (0..).map(ShardId).zip(&mut self.shards) {
                 let get_slice = |block: &PaymentsBlock| {
                     Some(InboundSlice::new(
                         block.header.shard,
-                        height,
+                        block.header.height,
                         block.diff.get_slice(shard)?.clone(),
                     ))
                 };
@@ -223,6 +223,16 @@ impl MockChain {
                 );
             }
         }
+    }
+
+    /// Builds the blocks of one tick. The next master block finalizes them.
+    pub fn build_blocks(&mut self) {
+        self.time_ms += TICK_MS;
+        let (blocks, traces): (Vec<_>, _) = (0..SHARD_COUNT)
+            .map(|shard| self.build_block(ShardId(shard)))
+            .unzip();
+        self.traces.push(traces);
+        self.pending_blocks.extend(blocks);
     }
 
     /// Returns the next block of `shard` and its trace.
@@ -252,7 +262,8 @@ impl MockChain {
     fn finalize_blocks(&mut self, blocks: &[PaymentsBlock]) {
         let (state, mut replica) = (&mut self.master_state, self.cluster.replica.lock().unwrap());
         (state.height, state.time_ms) = (state.height + 1, self.time_ms);
-        for (entry, block) in state.shards.iter_mut().zip(blocks) {
+        for block in blocks {
+            let entry = &mut state.shards[block.header.shard.index()];
             (entry.header, entry.finalized_at) = (block.header.clone(), state.height);
             let bytes = [
                 &encode(&block.record.to_vec())[..],

@@ -3,7 +3,7 @@
 use tempfile::tempdir;
 
 use crate::{
-    chain::{MockChain, create_transfers},
+    chain::{MockChain, SHARD_COUNT, create_transfers, get_address},
     cluster::wait_until,
     create_statement_request,
     faults::{read_amounts, recover_onto},
@@ -120,4 +120,36 @@ async fn resume_point_keeps_the_entries_before_the_retention_window() {
     *cursor.last_mut().unwrap() ^= 1;
     let error = read_amounts(&client, &cursor).await.unwrap_err();
     assert_eq!(error.resume_point.unwrap().height, 4);
+}
+
+#[tokio::test]
+async fn resume_point_skips_the_stored_blocks_that_the_reader_keeps() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    // The first master block has the debit of account 1, and a lost block of the same shard.
+    chain.submit_payment(1, create_transfers(&[(0, 10)]));
+    chain.build_blocks();
+    chain.submit_payment(1, create_transfers(&[(0, 5)]));
+    chain.run_ticks(1);
+    {
+        let mut replica = chain.cluster.replica.lock().unwrap();
+        let shard = get_address(1).shard(SHARD_COUNT);
+        let mut headers = replica.master_blocks[0].block.headers.iter();
+        let lost = headers.rfind(|certified| certified.header.shard == shard);
+        let lost_hash = lost.unwrap().header.hash();
+        replica.blocks.remove(&lost_hash).unwrap();
+    }
+    chain.run_ticks(3);
+    chain.submit_payment(0, create_transfers(&[(1, 20)]));
+    chain.run_ticks(2);
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let page = client.get_statement(&create_statement_request(1)).await;
+    let page = page.unwrap();
+    assert_eq!(read_amounts(&client, &[]).await.unwrap(), [10, 20]);
+    let mut cursor = page.next_cursor.to_vec();
+    *cursor.last_mut().unwrap() ^= 1;
+    let error = read_amounts(&client, &cursor).await.unwrap_err();
+    let point = error.resume_point.unwrap();
+    assert_eq!(point.height, 2);
+    assert_eq!(read_amounts(&client, &point.cursor).await.unwrap(), [20]);
 }

@@ -11,6 +11,7 @@ mod crashes;
 mod downloads;
 mod epochs;
 mod evidence;
+mod failed_terms;
 mod failover;
 mod floods;
 mod hot_accounts;

@@ -4,6 +4,10 @@ use std::fs;
 
 use rubicon_client::get_unix_time_ms;
 use rubicon_deploy::RoleKind;
+use rubicon_ledger::PaymentsApplication;
+use rubicon_recovery::{Choice, Plan, SourceOptions, Sources, Survey};
+use rubicon_runtime::RuntimeConfig;
+use rubicon_types::Hash;
 
 use crate::{
     chain::{Account, Chain, OPENING_BALANCE, wait_until},
@@ -12,6 +16,8 @@ use crate::{
     known_issues::start_chain,
 };
 
+const LIFETIME_MS: u64 = 3_600_000;
+
 pub fn sign_payment(
     chain: &Chain,
     name: &str,
@@ -19,7 +25,7 @@ pub fn sign_payment(
     amount: u64,
     sequence: u64,
 ) {
-    let expires_at_ms = get_unix_time_ms() + 3_600_000;
+    let expires_at_ms = get_unix_time_ms() + LIFETIME_MS;
     let payment = chain.run_client(&format!(
         "sign --from accounts/{}.key --to {} --amount {amount} --sequence {sequence} --expires-at-ms {expires_at_ms}",
         from.index, to.address
@@ -38,8 +44,9 @@ pub fn submit_payment(chain: &Chain, name: &str) -> String {
     result[field].as_str().unwrap().to_owned()
 }
 
-/// Forks the chain from its backup, and recovers onto the fork.
-pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
+/// Forks the chain from its backup, stops it, and returns the fork's branch hash.
+/// The directory `original` has the other branch.
+fn fork_from_backup(chain: &Chain, payer: Account, payee: Account) -> Hash {
     let replicas = chain.list_all_replicas();
     chain.supervisor().stop_all().unwrap();
     let validator = chain.list_nodes(RoleKind::Verifier)[0];
@@ -58,9 +65,13 @@ pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
     chain.settle_payment(payee, payer, 1);
     chain.supervisor().stop_all().unwrap();
     let report = parse_json(&chain.run_command("recover inspect --disk original --json"));
-    let branch = find_source(&report, "verifier-0-0/data")["branches"][0]
-        .as_str()
-        .unwrap();
+    let branch = &find_source(&report, "verifier-0-0/data")["branches"][0];
+    branch.as_str().unwrap().parse().unwrap()
+}
+
+/// Forks the chain from its backup, and recovers onto the fork.
+pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
+    let branch = fork_from_backup(chain, payer, payee);
     chain.run_command(&format!(
         "recover resume --disk original --branch {branch} --drop-final-blocks"
     ));
@@ -139,6 +150,8 @@ fn dropped_key_change_is_resent_with_its_own_counter() {
         fs::write(chain.get_path(name), signed).unwrap();
         assert_eq!(submit_payment(&chain, name), "settled");
     };
+    // In the restored state, `next_sequence` is 2 and `next_key_sequence` is 1.
+    chain.settle_payment(payer, payee, 1);
     change_keys("first", payer, payee);
     chain.back_up_disks(&chain.list_all_replicas());
     change_keys("second", payee, payer);
@@ -146,4 +159,34 @@ fn dropped_key_change_is_resent_with_its_own_counter() {
     assert_eq!(submit_payment(&chain, "payment"), "settled");
     drop_current_branch(&chain, payer, payee);
     assert_eq!(submit_payment(&chain, "second"), "settled");
+}
+
+#[test]
+fn proposer_with_a_fast_wall_clock_keeps_a_failed_payment_void() {
+    let (chain, payer, payee) = start_chain(37);
+    chain.back_up_disks(&chain.list_all_replicas());
+    sign_payment(&chain, "failed", [payer, payee], OPENING_BALANCE, 1);
+    assert_eq!(submit_payment(&chain, "failed"), "failed");
+    let choice = Choice {
+        branch: Some(fork_from_backup(&chain, payer, payee)),
+        drops_final_blocks: true,
+        reuses_nonce: false,
+    };
+    let options = SourceOptions {
+        data_directories: vec![chain.get_path("original")],
+        ..SourceOptions::default()
+    };
+    let (deployment, plan_directory) = (chain.deployment(), chain.get_path("plan"));
+    let result = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+        runtime.set_wall_clock_offset_ms(2 * LIFETIME_MS as i64);
+        let sources = Sources::open(&PaymentsApplication, deployment, &options).await?;
+        let survey = Survey::run(&sources).await?;
+        (Plan::create(&runtime, deployment, &survey, choice, &plan_directory).await).map(drop)
+    });
+    result.unwrap().unwrap();
+    chain.run_command("recover approve --plan plan --disk original --drop-final-blocks");
+    chain.run_command("recover apply --plan plan");
+    chain.start_all();
+    chain.settle_payment(payee, payer, 500_000);
+    assert_eq!(submit_payment(&chain, "failed"), "dropped");
 }
