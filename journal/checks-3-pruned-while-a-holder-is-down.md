@@ -7,9 +7,9 @@
 **Fix.** Every current replica must answer that it lacks the block, or the slice. The SDK had the same mistake: one collator's or indexer's `pruned` stood
 for a status, trace or statement while another one restarted.
 
-**Cost.** While any replica of a shard is down, or lies, a block that is really pruned reads `unavailable`. A collator that restarts meanwhile can then leave old payments undecided for up to 90 s.
+**Cost.** While any replica of a shard is down, or lies, a block that is really pruned reads `unavailable`. Without an indexer, a collator that restarts while the other one or the archiver is down can leave old payments undecided for up to 90 s. See [downloads-1](downloads-1-endless-backfill.md).
 
 **Tests.** `block_is_not_reported_as_pruned_while_its_last_holder_is_down`, `status_is_not_pruned_while_another_server_restarts` and `history_is_not_pruned_while_the_spare_restarts`.
-`search_for_a_pruned_block_asks_few_unreachable_providers` expected the wrong answer, and now expects `unavailable` within the same time.
+`search_for_a_pruned_block_asks_few_unreachable_providers` expected the wrong answer, and now expects an error that clients get as `unavailable`, within the same time.
 
 **Open.** A trace still reads `pruned` if no validator sends an old master block within 2 s.

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rubicon_engine::Application;
-use rubicon_master::CertifiedHeader;
+use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
 use rubicon_types::{Hash, NodeId};
@@ -165,7 +166,12 @@ impl<A: Application> BlockStore<A> {
         known_batches: &[Arc<Batch<A>>],
     ) -> Result<(PreparedBlock<A>, Finality), ReadError> {
         let (peers, holders) = (&self.process.peers, self.get_holders());
-        let fetch = |peer| self.fetch_block_from(peer, height, known, known_batches);
+        let lacking = Mutex::new(Vec::new());
+        let fetch = async |peer| {
+            let fetched = (self.fetch_block_from(peer, height, known, known_batches)).await;
+            (lacking.lock()).extend(matches!(fetched, Err(FetchError::Absent)).then_some(peer));
+            fetched
+        };
         let decode = |block: FetchedBlock<A>| async move {
             let batches = self.decode_batches(priority, block.batches).await?;
             let prepared = self.decode_block(
@@ -179,14 +185,31 @@ impl<A: Application> BlockStore<A> {
         };
         let mut providers = peers.rank_providers(&holders.block_providers);
         providers.truncate(peer_count);
-        let block = peers.fetch_from_holders(
-            providers,
-            &holders.replicas,
-            BLOCK_HEDGE_DELAY,
-            fetch,
-            decode,
-        );
-        Ok(block.await?)
+        let block = peers
+            .fetch_from_holders(
+                providers,
+                &holders.replicas,
+                BLOCK_HEDGE_DELAY,
+                &fetch,
+                decode,
+            )
+            .await;
+        let lacking = lacking.into_inner();
+        let verifier_count = (lacking
+            .iter()
+            .filter(|peer| holders.verifiers.contains_key(peer)))
+        .count();
+        // Without an indexer, the collators keep recent blocks for longer than the verifiers do.
+        let may_have_holder = self.keeps_recent_data()
+            && (holders.replicas.iter())
+                .any(|peer| holders.is_collator(*peer) && !lacking.contains(peer));
+        let is_probably_pruned =
+            verifier_count >= compute_quorum(holders.verifiers.len()) && !may_have_holder;
+        block.map_err(|error| match error {
+            FetchError::Absent => ReadError::Pruned,
+            FetchError::Failed if is_probably_pruned => ReadError::ProbablyPruned,
+            FetchError::Failed => ReadError::Unavailable,
+        })
     }
 
     /// This shard's header at `height`, if master block `master_height` lists it.

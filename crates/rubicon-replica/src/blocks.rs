@@ -14,7 +14,6 @@ use crate::{
     block_cache::{BlockCache, FinalBlock},
     context::ShardContext,
     engines::EngineSelector,
-    peers::FetchError,
     prepared_block::PreparedBlock,
     process::Process,
     protocol::ProvenSlice,
@@ -46,21 +45,15 @@ pub enum ReadError {
     /// No replica has the block, or the slices that it read.
     #[error("no replica has the block or its inbound slices; it has been pruned")]
     Pruned,
+    /// A quorum of the verifiers lacks the block, and another replica does not answer. Clients get it as unavailable.
+    #[error("most replicas have pruned the block, and the others do not answer")]
+    ProbablyPruned,
     /// The block's inbound slices did not arrive in time, or a replica that may have the data does not answer.
     #[error("the block or its inbound slices are unavailable")]
     Unavailable,
     /// Re-planning the block gave other groups than its header commits to.
     #[error("re-planning the block failed: {0}")]
     Inconsistent(String),
-}
-
-impl From<FetchError> for ReadError {
-    fn from(error: FetchError) -> Self {
-        match error {
-            FetchError::Absent => Self::Pruned,
-            FetchError::Failed => Self::Unavailable,
-        }
-    }
 }
 
 /// One shard's blocks.

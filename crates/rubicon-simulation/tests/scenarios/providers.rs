@@ -158,7 +158,7 @@ fn search_for_a_pruned_block_asks_few_unreachable_providers() {
         let replica = cluster.get_replica(owner, SOURCE).unwrap();
         assert_eq!(
             replica.read_final_block(1).await.err(),
-            Some(ReadError::Unavailable)
+            Some(ReadError::ProbablyPruned)
         );
         // One reply timeout of 700 ms and some round trips, whatever the number of paused peers.
         let elapsed_ms = cluster.get_elapsed_ms() - start_ms;
