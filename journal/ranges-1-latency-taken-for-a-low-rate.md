@@ -9,7 +9,7 @@
 **First fix.** The time until the first block was not counted. Blocks then resumed after 16 to 17 s, because each window still took three round trips.
 
 **Fix.** One request, `Blocks`, returns consecutive blocks with their batches up to a byte limit, and leaves out the batches that the requester has received meanwhile.
-The process fetches their master blocks at the same time, once for all shards, and dials its providers when it starts. The window counts bytes, starts at 2 MiB, and follows
+The process fetches their master blocks at the same time, once for all shards, and dials its providers when it starts. The window counts bytes, started at 2 MiB (see [downloads-2](downloads-2-first-window.md)), and follows
 what the link delivers in 2 s. A peer of 0.5.0 refuses the request, and is asked for up to 32 single blocks at once. The first version asked it again in every round,
 and so never reached the tip at 450 ms; a refusal is now remembered for 60 s.
 

@@ -76,12 +76,12 @@ pub(crate) async fn download_final_blocks(
     ids
 }
 
-/// The size of the shard's newest block, going by its header.
+/// The size of the shard's newest block, going by its header, or of the last downloaded ones if they were larger.
 fn estimate_block_bytes(shard: &ShardContext) -> u64 {
     let message_count = shard.read_master_entry(|entry| {
         u64::from(entry.header.external_count) + u64::from(entry.header.internal_count)
     });
-    BYTES_PER_BLOCK + message_count * BYTES_PER_MESSAGE
+    (BYTES_PER_BLOCK + message_count * BYTES_PER_MESSAGE).max(*shard.downloaded_block_bytes.lock())
 }
 
 fn count_held_shards(shard: &ShardContext) -> u64 {
@@ -143,7 +143,10 @@ async fn fetch_blocks(
     if has_failed && !is_refused && !blocks.is_empty() {
         process.peers.record_range_refusal(peer);
     }
-    let byte_count = blocks.iter().map(EncodedBlock::count_bytes).sum();
+    let byte_count: u64 = blocks.iter().map(EncodedBlock::count_bytes).sum();
+    if let Some(block_bytes) = byte_count.checked_div(blocks.len() as u64) {
+        *shard.downloaded_block_bytes.lock() = block_bytes;
+    }
     window.finish_request(start, byte_count, get_elapsed().as_millis() as u64);
     // A short response can arrive within the hedge delay, and still be below the least rate.
     if blocks.len() < heights.count()

@@ -54,6 +54,8 @@ pub(crate) struct ShardContext {
     /// Wakes waiters in FIFO order. `status` wakes those of one task in an order that no seed controls.
     pub height_advanced: Notify,
     pub batch_quota: Mutex<BatchQuota>,
+    /// The mean size of the blocks in the last downloaded range.
+    pub downloaded_block_bytes: Mutex<u64>,
     /// `None` once the replica has stopped.
     tasks: Mutex<Option<Vec<AbortHandle>>>,
 }
@@ -66,6 +68,7 @@ impl ShardContext {
             status: watch::Sender::default(),
             height_advanced: Notify::new(),
             batch_quota: Mutex::default(),
+            downloaded_block_bytes: Mutex::default(),
             tasks: Mutex::new(Some(Vec::new())),
         }
     }

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 
-/// The window before the link's rate is known.
-const INITIAL_BYTES: u64 = 2 << 20;
+/// The window before the link's rate is known. Three hedged copies pass 2 Mbit/s before the timeout.
+const INITIAL_BYTES: u64 = 256 << 10;
 const MIN_BYTES: u64 = 64 << 10;
 const MAX_BYTES: u64 = 32 << 20;
 /// How long a request should take, including a round trip of up to 499 ms.
@@ -73,14 +73,20 @@ impl DownloadWindow {
 mod tests {
     use super::*;
 
-    /// The window after five requests on a link with `round_trip_ms` and `bytes_per_ms`.
+    /// The window after ten requests on a link with `round_trip_ms` and `bytes_per_ms`.
     fn measure_window_bytes(round_trip_ms: u64, bytes_per_ms: u64) -> u64 {
         let window = DownloadWindow::default();
-        for _ in 0..5 {
+        for _ in 0..10 {
             let (byte_count, start) = window.start_request(1);
             window.finish_request(start, byte_count, round_trip_ms + byte_count / bytes_per_ms);
         }
         window.start_request(1).0
+    }
+
+    #[test]
+    fn three_copies_of_the_first_window_pass_a_slow_link_in_time() {
+        let (byte_count, _) = DownloadWindow::default().start_request(1);
+        assert!(3 * byte_count / 250 <= MAX_DURATION_MS);
     }
 
     #[test]

@@ -1,0 +1,13 @@
+# downloads-2: below 4 Mbit/s, a catch-up downloaded everything three or four times
+
+**Found by** an independent model that tested the fixes.
+
+**How it showed.** At 250 kB/s, blocks resumed after 38 to 48 s, against 18 s in release 0.5.0.
+
+**Cause.** The first window of 2 MiB outlasted its timeout. The hedge delay followed the newest header, which was empty once the load had stopped.
+
+**Fix.** The window starts at 256 KiB, and the hedge delay also follows the size of the blocks downloaded last.
+
+**Cost.** About one more round trip on a fast link.
+
+**Test.** `three_copies_of_the_first_window_pass_a_slow_link_in_time` checks only the first window. No test covers the hedge delay.
