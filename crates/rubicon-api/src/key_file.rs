@@ -37,8 +37,10 @@ pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), KeyFileError> 
     };
     let write = || -> io::Result<()> {
         let mut file = (File::options().write(true).create_new(true).mode(0o600)).open(path)?;
-        writeln!(file, "{}", serde_json::to_string_pretty(&contents)?)?;
-        file.sync_all()?;
+        let text = serde_json::to_string_pretty(&contents)?;
+        // An incomplete file would block every retry.
+        (writeln!(file, "{text}").and_then(|()| file.sync_all()))
+            .inspect_err(|_| drop(std::fs::remove_file(path)))?;
         crate::sync_parent_directory(path)
     };
     write().map_err(|error| KeyFileError {

@@ -319,7 +319,7 @@ impl Outbox {
     }
 
     /// Like [`send`](Self::send), and reports a forwarding edge, so that back-pressure on
-    /// `destination` extends to the running account. An edge to that account itself ends its forwarding.
+    /// `destination` extends to the running account. An edge to that account itself means [its own bounces](SlotContext::record_bounce).
     pub fn forward(&mut self, destination: Address, payload: &[u8]) {
         self.forwarded_offsets.push(self.bytes.len());
         self.send(destination, payload);

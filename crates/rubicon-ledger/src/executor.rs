@@ -313,7 +313,7 @@ impl Payments {
                     amount: share,
                     ..transfer
                 };
-                // From version 4, an edge to itself means that an account's rule has ended.
+                // From version 4, an edge to itself means that an account's own bounces queue up.
                 match rule.target == address && self.protocol_version >= 4 {
                     true => outbox.send(rule.target, &forwarded.encode()),
                     false => outbox.forward(rule.target, &forwarded.encode()),

@@ -53,3 +53,14 @@ fn key_commands_report_a_full_disk() {
         );
     }
 }
+
+#[test]
+fn key_that_could_not_be_written_does_not_block_a_retry() {
+    let directory = TempDir::new().unwrap();
+    let script = r#"trap '' XFSZ; ulimit -f 0; exec "$0" keygen --output account.key"#;
+    let output = (std::process::Command::new("sh").args(["-c", script, common::EXECUTABLE]))
+        .current_dir(&directory)
+        .output();
+    assert!(String::from_utf8_lossy(&output.unwrap().stderr).contains("File too large"));
+    common::run_command(directory.path(), "keygen --output account.key");
+}

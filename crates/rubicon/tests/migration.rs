@@ -4,6 +4,8 @@
 #[path = "migration/altered_credits.rs"]
 mod altered_credits;
 mod common;
+#[path = "migration/known_issues.rs"]
+mod known_issues;
 #[path = "migration/upgrade_plans.rs"]
 mod upgrade_plans;
 

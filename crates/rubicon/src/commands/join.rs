@@ -117,7 +117,26 @@ pub fn wait_for_admission(config_path: &Path, waiting_paths: &[PathBuf]) -> Resu
     }
     eprintln!("{} waits for a change that adds it", config.name);
     let membership = runtime.block_on(poll_servers(&config.join_api_urls, chain_id, key));
-    MembersFile::new(&config.topology_file, &genesis).write_membership(&membership)
+    let file = MembersFile::new(&config.topology_file, &genesis);
+    retry_on_full_disk(|| file.write_membership(&membership))
+}
+
+fn retry_on_full_disk(mut write: impl FnMut() -> Result<()>) -> Result<()> {
+    let mut has_warned = false;
+    loop {
+        match write() {
+            Err(error)
+                if error.downcast_ref().map(std::io::Error::kind)
+                    == Some(std::io::ErrorKind::StorageFull) =>
+            {
+                if !std::mem::replace(&mut has_warned, true) {
+                    crate::output::print_warning(format_args!("waiting for disk space: {error:#}"));
+                }
+                std::thread::sleep(std::time::Duration::from_secs(1));
+            }
+            outcome => return outcome,
+        }
+    }
 }
 
 async fn poll_servers(urls: &[String], chain_id: Hash, key: PublicKey) -> Membership {
@@ -152,4 +171,23 @@ async fn watch_server(url: &str, chain_id: Hash, key: PublicKey) -> Result<Membe
         }
     }
     bail!("no master block within {SILENCE_TIMEOUT:?}")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Error, ErrorKind};
+
+    use anyhow::Context;
+
+    #[test]
+    fn only_a_full_disk_is_retried() {
+        for (kind, is_retried) in [
+            (ErrorKind::StorageFull, true),
+            (ErrorKind::PermissionDenied, false),
+        ] {
+            let mut outcomes = vec![Ok(()), Err(Error::from(kind)).context("cannot write")];
+            let outcome = super::retry_on_full_disk(|| outcomes.pop().unwrap());
+            assert_eq!(outcome.is_ok(), is_retried);
+        }
+    }
 }
