@@ -31,8 +31,6 @@ const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
 /// After this many timeouts, the owner waits for a master block. Every replica keeps each attempt until its height is final.
 const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
-/// The validators start further back only if their operators have confirmed the time.
-const MAX_UNCONFIRMED_STEP_MS: u64 = 3_600_000;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
@@ -123,14 +121,12 @@ impl<B: BatchSummary> Owner<B> {
         let certified = self.attempts.iter().filter(|entry| entry.is_certified());
         self.abandon_from(context, certified.count(), "clock_stepped");
         let step_ms = previous_ms - self.clock_ms;
-        if step_ms <= MAX_UNCONFIRMED_STEP_MS {
-            self.stepped_from_ms = self.stepped_from_ms.max(previous_ms);
-            tracing::warn!(
-                shard = context.config.shard.0,
-                step_ms,
-                "the chain clock has stepped back; blocks take no payments for step_ms"
-            );
-        }
+        self.stepped_from_ms = self.stepped_from_ms.max(previous_ms);
+        tracing::warn!(
+            shard = context.config.shard.0,
+            step_ms,
+            "the chain clock has stepped back; blocks take no payments for step_ms, or until this collator is restarted"
+        );
     }
 
     /// Fixes the next block's parent and tick, as soon as the parent has been built.

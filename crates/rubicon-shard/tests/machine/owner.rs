@@ -228,3 +228,16 @@ fn restarted_owner_does_not_seal_the_tick_in_which_it_started() {
         (START_MS + 2 * TICK_MS, false)
     );
 }
+
+#[test]
+fn owner_takes_no_payments_after_a_step_back_of_any_size() {
+    const START_OFFSET_MS: u64 = 20_000 * TICK_MS;
+    for step_ms in [0, 100 * TICK_MS, 12_000 * TICK_MS] {
+        let mut replica = Replica::start_at(OWNER, START_OFFSET_MS);
+        replica.clock_lag_ms = step_ms;
+        replica.resume_at(START_OFFSET_MS + 1);
+        replica.advance_to(START_OFFSET_MS + TICK_MS);
+        let takes_payments = replica.block_space.unwrap().batch_count > 0;
+        assert_eq!(takes_payments, step_ms == 0, "step_ms is {step_ms}");
+    }
+}
