@@ -12,7 +12,9 @@
 
 **Cost.** An old block's export reads one block per source, so up to 64 times the data in steady traffic, and fails if a source is pruned everywhere. Blocks of version 3 and later cost nothing.
 
-**Limit.** The SDK behind a gateway does not repeat the comparison, because the gateway would then verify the sources of every source. It trusts the gateway for those credits, as it does for statements.
+**Behind a gateway.** The SDK at first trusted its gateway for those credits, because reading each source through it makes the gateway verify the sources of every source.
+The gateway now attaches what it has compared: each source's final header, and its slice for this shard with the Merkle path. The SDK verifies that, and reads any source whose slice is missing,
+as from a gateway of 0.5.0, or beyond 16 MiB. That adds a finality proof per source to such a block. The same test has gateways that alter a credit, alter its slice too, or omit the slices.
 
 An independent model then measured (branches-3) 42 s for 60 pruned blocks of 8 shards, where 0.5.0 took 0.4 s. Each source block was first sought on both collators, over new connections.
 The export now asks its own server first, over one connection. The same script took 10.7 s on a busy machine. Only that script tests this.

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use rubicon_master::{FinalMasterBlock, FinalityProof, HeaderProof};
 use rubicon_types::{
     AbsenceProof, Address, CreditSet, DecodeError, Hash, Header, OutcomeLeaf, SettlementProof,
-    ShardId, SourceBlock, decode, encode, state_tree::AccountProof,
+    ShardId, SliceProof, SourceBlock, decode, encode, state_tree::AccountProof,
 };
 
 use crate::proto::{FinalHeader, GetAccountResponse, GetSettlementRequest};
@@ -72,6 +72,17 @@ pub struct SettlementEvidence {
     pub block: HeaderEvidence,
     /// The blocks that executed the credits.
     pub proof: SettlementProof,
+}
+
+/// The messages that a final block emitted to one shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SliceEvidence {
+    /// The source block.
+    pub block: HeaderEvidence,
+    /// The slice's path to that header's `diff_root`.
+    pub proof: SliceProof,
+    /// The encoded slice.
+    pub slice: Vec<u8>,
 }
 
 impl HeaderEvidence {

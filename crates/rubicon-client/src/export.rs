@@ -1,21 +1,21 @@
 //! Exports a shard's final blocks without gaps or repeats, from whichever server has them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use rubicon_api::response_budget::get_current_budget;
+use rubicon_api::response_budget::{charge_current_budget, get_current_budget};
 use rubicon_ledger::{UnprovedCredits, VerifiedTrace, verify_trace};
 use rubicon_master::MasterState;
-use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode};
+use rubicon_types::{Hash, Header, ShardId, Slice, TICK_MS, decode, encode};
 use tokio::time::{Instant, timeout};
 use tonic::Code;
 
 use crate::{
     Client, ClientError, READ_TIMEOUT, Subscription,
-    evidence::HeaderEvidence,
+    evidence::{HeaderEvidence, SliceEvidence},
     get_unix_time_ms,
-    proto::{ExportBlocksRequest, ExportedBlock},
+    proto::{ExportBlocksRequest, ExportedBlock, FinalHeader, MAX_RESPONSE_BYTES},
     routing::wait_for_value,
     server::{Backoff, STREAM_WINDOW_BYTES, Server},
     statement_text::format_time,
@@ -36,6 +36,8 @@ const MAX_BLOCKS_FROM_OWNER: u64 = 100;
 const MAX_STATE_AGE: Duration = Duration::from_secs(5);
 /// The source blocks that one export reads at the same time.
 const MAX_CONCURRENT_SOURCES: usize = 4;
+/// The limit on the size of a block's `source_slices`.
+const MAX_SOURCE_SLICE_BYTES: usize = 16 << 20;
 
 /// What an export checks. Each includes those before it.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,12 +65,7 @@ impl Client {
         request: ExportBlocksRequest,
         window_bytes: u32,
     ) -> Subscription<ExportedBlock> {
-        // A gateway has compared the credits, and would do so again for each source block.
-        let verification = match self.is_direct() {
-            true => Verification::Credits,
-            false => Verification::Block,
-        };
-        self.start_export(request, window_bytes, verification, None)
+        self.start_export(request, window_bytes, Verification::Credits, None)
     }
 
     /// Like [`export_blocks`](Self::export_blocks), but checks only that each header names the
@@ -172,8 +169,9 @@ impl BlockFollower {
                 .client
                 .resolve_export_end(self.shard, self.request.to_height);
             self.request.to_height = Some(end.await?);
-            // The server that is asked may not have that height yet.
-            (self.request.follow, failure_timeout) = (true, READ_TIMEOUT);
+            // A collator or indexer may not have that height yet. A gateway has reported it, and
+            // would retry for `FOLLOW_TIMEOUT` with `follow`.
+            (self.request.follow, failure_timeout) = (self.client.is_direct(), READ_TIMEOUT);
         }
         if let Some(server) = self.source_server.clone() {
             let _ = self.read_from_server(&server, 1).await;
@@ -263,6 +261,7 @@ impl BlockFollower {
         };
         let request = ExportBlocksRequest {
             include_proof: self.request.include_proof || self.verification >= Verification::Block,
+            include_source_slices: self.verification == Verification::Credits,
             ..self.request
         };
         let call = async {
@@ -318,7 +317,7 @@ impl BlockFollower {
         }
         block.shard = self.request.shard;
         if self.verification >= Verification::Block {
-            block.master_height = self.verify_block(server, &block, header.clone()).await?;
+            self.verify_block(server, &mut block).await?;
         }
         let previous_hash = self.previous_hash.replace(header.hash());
         if previous_hash.is_some_and(|hash| hash != header.parent_hash) {
@@ -338,36 +337,45 @@ impl BlockFollower {
         Ok(())
     }
 
-    /// Returns the height of the master block that made `block` final.
+    /// Sets `master_height` and `source_slices` of `block` to verified values.
     async fn verify_block(
         &self,
         server: &Arc<Server>,
-        block: &ExportedBlock,
-        header: Header,
-    ) -> Result<u64, ClientError> {
-        let (inclusion, finality) =
-            decode(&block.master_proof).map_err(ClientError::from_response)?;
-        let evidence = HeaderEvidence {
-            header,
-            inclusion,
-            finality,
-        };
+        block: &mut ExportedBlock,
+    ) -> Result<(), ClientError> {
+        let evidence = decode_header_evidence(block)?;
         let client = &self.client;
         let proved = (client.verify_with(|verifier| verifier.verify_header(&evidence))).await?;
-        if !(self.request.headers_only && block.trace.is_empty()) {
-            let verified = self
-                .verify_trace(block.trace.clone(), evidence.header)
-                .await?;
-            if self.verification == Verification::Credits {
-                stream::iter(verified.unproved_credits)
-                    .map(Ok)
-                    .try_for_each_concurrent(MAX_CONCURRENT_SOURCES, |(source, credits)| {
-                        self.verify_credits(server, source, credits)
-                    })
-                    .await?;
+        block.master_height = proved.master_height;
+        let mut sent_slices = BTreeMap::new();
+        for bytes in std::mem::take(&mut block.source_slices) {
+            let source: SliceEvidence = decode(&bytes).map_err(ClientError::from_response)?;
+            let header = &source.block.header;
+            sent_slices.insert((header.shard, header.height), source);
+        }
+        if self.request.headers_only && block.trace.is_empty() {
+            return Ok(());
+        }
+        let verified = (self.verify_trace(block.trace.clone(), evidence.header)).await?;
+        if self.verification < Verification::Credits {
+            return Ok(());
+        }
+        let mut slices = stream::iter(verified.unproved_credits)
+            .map(|(source, credits)| {
+                self.verify_credits(server, source, credits, sent_slices.remove(&source))
+            })
+            .buffered(MAX_CONCURRENT_SOURCES);
+        let mut byte_count = block.trace.len();
+        let max_bytes = (byte_count + MAX_SOURCE_SLICE_BYTES).min(MAX_RESPONSE_BYTES / 2);
+        while let Some(slice) = slices.try_next().await? {
+            let bytes = self.request.include_source_slices.then(|| encode(&slice));
+            if let Some(bytes) = bytes.filter(|bytes| byte_count + bytes.len() <= max_bytes) {
+                byte_count += bytes.len();
+                charge_current_budget(byte_count)?;
+                block.source_slices.push(bytes.into());
             }
         }
-        Ok(proved.master_height)
+        Ok(())
     }
 
     async fn verify_trace(
@@ -382,17 +390,53 @@ impl BlockFollower {
             .map_err(ClientError::from_response)
     }
 
-    /// Fails unless the block at `height` of `shard` emitted `credits`.
+    /// Returns the evidence that the block at `height` of `shard` emitted `credits`. Without a
+    /// `sent_slice`, it reads that block.
     async fn verify_credits(
         &self,
         server: &Arc<Server>,
         (shard, height): (ShardId, u64),
         credits: UnprovedCredits,
-    ) -> Result<(), ClientError> {
+        sent_slice: Option<SliceEvidence>,
+    ) -> Result<SliceEvidence, ClientError> {
+        let evidence = match sent_slice {
+            None => self.fetch_source_slice(server, shard, height).await?,
+            sent_slice => sent_slice,
+        };
+        if let Some(evidence) = evidence {
+            let SliceEvidence {
+                block,
+                proof,
+                slice,
+            } = &evidence;
+            (self
+                .client
+                .verify_with(|verifier| verifier.verify_header(block)))
+            .await?;
+            if proof.verify(&block.header, self.shard, slice)
+                && Slice::decode(slice.clone().into())
+                    .is_ok_and(|slice| credits.match_slice(&slice))
+            {
+                return Ok(evidence);
+            }
+        }
+        Err(ClientError::from_response(format!(
+            "a credit differs from what block {height} of shard {shard} emitted"
+        )))
+    }
+
+    /// Returns `None` if the block at `height` of `shard` emitted nothing to this export's shard.
+    async fn fetch_source_slice(
+        &self,
+        server: &Arc<Server>,
+        shard: ShardId,
+        height: u64,
+    ) -> Result<Option<SliceEvidence>, ClientError> {
         let request = ExportBlocksRequest {
             shard: shard.0.into(),
             from_height: height,
             to_height: Some(height),
+            include_proof: true,
             ..ExportBlocksRequest::default()
         };
         let mut blocks = (self.client).start_export(
@@ -407,15 +451,20 @@ impl BlockFollower {
                 format!("its credits need their source block: {}", error.message),
             )
         })?;
-        if let Some(source) = source {
-            let header = decode(&source.header).map_err(ClientError::from_response)?;
-            if credits.match_diff(&self.verify_trace(source.trace, header).await?.diff) {
-                return Ok(());
-            }
-        }
-        Err(ClientError::from_response(format!(
-            "a credit differs from what block {height} of shard {shard} emitted"
-        )))
+        let Some(source) = source else {
+            return Ok(None);
+        };
+        let block = decode_header_evidence(&source)?;
+        let diff = (self
+            .verify_trace(source.trace, block.header.clone())
+            .await?)
+            .diff;
+        let proved = diff.prove_slice(self.shard).zip(diff.get_slice(self.shard));
+        Ok(proved.map(|(proof, slice)| SliceEvidence {
+            block,
+            proof,
+            slice: slice.as_bytes().to_vec(),
+        }))
     }
 
     /// Always false behind a gateway, which fails over by itself.
@@ -437,4 +486,13 @@ impl BlockFollower {
         .await;
         tokio::time::sleep(self.stall_timeout).await;
     }
+}
+
+fn decode_header_evidence(block: &ExportedBlock) -> Result<HeaderEvidence, ClientError> {
+    let message = FinalHeader {
+        header: block.header.clone(),
+        master_height: block.master_height,
+        master_proof: block.master_proof.clone(),
+    };
+    HeaderEvidence::try_from(&message).map_err(ClientError::from_response)
 }

@@ -102,6 +102,7 @@ impl Export {
             header: encode(header).into(),
             trace,
             finalized_at_ms: 0,
+            source_slices: Vec::new(),
             master_proof: (master.prove_header(index).filter(|_| include_proof))
                 .map_or_else(Bytes::new, |inclusion| {
                     encode(&(inclusion, &master.proof)).into()

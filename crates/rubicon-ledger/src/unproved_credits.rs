@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use rubicon_types::{
-    Address, BlockTrace, DecodeError, Message, QueueDiff, ShardId, TraceEvent, TracedSource,
+    Address, BlockTrace, DecodeError, Message, ShardId, Slice, TraceEvent, TracedSource,
 };
 
 /// The messages that a trace claims to have received from one block.
 pub struct UnprovedCredits {
-    destination_shard: ShardId,
     credits: Vec<Credit>,
 }
 
@@ -21,19 +20,17 @@ struct Credit {
 }
 
 impl UnprovedCredits {
-    /// Whether all of them are in `diff`, which must be the verified diff of their source block.
+    /// Whether all of them are in `slice`, which must be their source block's verified slice for their shard.
     #[must_use]
-    pub fn match_diff(&self, diff: &QueueDiff) -> bool {
-        diff.get_slice(self.destination_shard).is_some_and(|slice| {
-            self.credits.iter().all(|credit| {
-                let expected = Message {
-                    destination: credit.account,
-                    lt: credit.emitted_lt,
-                    payload: &credit.payload,
-                };
-                credit.index_in_slice < slice.len()
-                    && slice.get_message(credit.index_in_slice) == expected
-            })
+    pub fn match_slice(&self, slice: &Slice) -> bool {
+        self.credits.iter().all(|credit| {
+            let expected = Message {
+                destination: credit.account,
+                lt: credit.emitted_lt,
+                payload: &credit.payload,
+            };
+            credit.index_in_slice < slice.len()
+                && slice.get_message(credit.index_in_slice) == expected
         })
     }
 }
@@ -59,7 +56,6 @@ pub(crate) fn collect_credits(
                 let source = sources
                     .entry((key.source_shard, key.source_height))
                     .or_insert(UnprovedCredits {
-                        destination_shard: trace.header.shard,
                         credits: Vec::new(),
                     });
                 source.credits.push(Credit {

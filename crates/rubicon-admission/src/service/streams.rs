@@ -142,7 +142,7 @@ async fn export_block<A: Application>(
         signer_count: source.finality.signer_count,
         header: encode(&source.block.header).into(),
         trace,
-        master_proof: Bytes::new(),
+        ..proto::ExportedBlock::default()
     })
 }
 

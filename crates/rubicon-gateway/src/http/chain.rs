@@ -163,7 +163,7 @@ pub(super) async fn export_blocks(
         to_height,
         follow: query.follow,
         headers_only: query.headers_only,
-        include_proof: false,
+        ..ExportBlocksRequest::default()
     };
     let mut blocks = gateway.open_export(request)?;
     // An early failure, such as a pruned height, can still set the status code. A follower above

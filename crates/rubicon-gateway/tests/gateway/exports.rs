@@ -1,5 +1,7 @@
 //! What an export buffers counts against `max_buffered_mib`, and a failed export says so.
 
+use std::time::Duration;
+
 use rubicon_client::proto::{ExportBlocksRequest, ExportedBlock};
 use tokio::io::{AsyncBufReadExt, BufReader};
 
@@ -150,4 +152,29 @@ async fn aborted_json_export_is_distinguishable_over_http_1_0() {
         !matches!(remainder, Ok(0)),
         "an export of 3 blocks ended without an error after 1"
     );
+}
+
+#[tokio::test]
+async fn sdk_export_without_follow_fails_after_the_read_timeout() {
+    let (chain_info, collators) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    for collator in collators {
+        collator.publish_summary(3, 0, 0);
+        tokio::spawn(async move {
+            loop {
+                let (_, responder) = collator.exports.accept_call().await;
+                let _ = responder.send(Err(tonic::Status::unavailable("not synced")));
+            }
+        });
+    }
+    let url = format!("http://{address}");
+    let client = rubicon_client::Client::connect(&url).await.unwrap();
+    let mut blocks = client.export_blocks(ExportBlocksRequest {
+        to_height: Some(1),
+        ..ExportBlocksRequest::default()
+    });
+    // With `follow`, the gateway retries for 60 s.
+    let outcome = tokio::time::timeout(Duration::from_secs(45), blocks.recv()).await;
+    let error = outcome.expect("the export has not failed").unwrap_err();
+    assert!(error.message.contains("not synced"), "{error}");
 }

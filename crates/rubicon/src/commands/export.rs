@@ -55,7 +55,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             to_height: arguments.to,
             follow: arguments.follow,
             headers_only: arguments.headers_only,
-            include_proof: false,
+            ..ExportBlocksRequest::default()
         });
         while let Some(block) = blocks.recv().await? {
             print_json(&BlockJson::new(

@@ -3,15 +3,16 @@
 use futures::{StreamExt, TryStreamExt};
 use rubicon_client::{
     Client, ClientError,
+    evidence::SliceEvidence,
     proto::{
-        ExportBlocksRequest, ExportedBlock, GetEpochStartsRequest, GetEpochStartsResponse,
-        MasterSummary, WatchRoutingRequest,
+        ChainInfo, ExportBlocksRequest, ExportedBlock, GetChainInfoRequest, GetEpochStartsRequest,
+        GetEpochStartsResponse, MasterSummary, WatchRoutingRequest,
         rubicon_client::RubiconClient,
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
 use rubicon_ledger::Transfer;
-use rubicon_types::{BlockTrace, TraceEvent, TracedSource};
+use rubicon_types::{BlockTrace, TraceEvent, TracedSource, decode, encode};
 use tonic::{
     Request, Response, Status,
     codegen::BoxStream,
@@ -22,10 +23,17 @@ use crate::{Fixture, common::Devnet};
 
 type Reply<T> = Result<Response<T>, Status>;
 
-struct Proxy(RubiconClient<Channel>);
+/// What a proxy does to each exported block.
+type Alteration = fn(ExportedBlock) -> ExportedBlock;
+
+struct Proxy(RubiconClient<Channel>, Alteration);
 
 #[tonic::async_trait]
 impl Rubicon for Proxy {
+    async fn get_chain_info(&self, request: Request<GetChainInfoRequest>) -> Reply<ChainInfo> {
+        self.0.clone().get_chain_info(request.into_inner()).await
+    }
+
     async fn get_epoch_starts(
         &self,
         request: Request<GetEpochStartsRequest>,
@@ -46,9 +54,7 @@ impl Rubicon for Proxy {
         request: Request<ExportBlocksRequest>,
     ) -> Reply<BoxStream<ExportedBlock>> {
         let blocks = self.0.clone().export_blocks(request.into_inner()).await?;
-        Ok(Response::new(
-            blocks.into_inner().map_ok(alter_first_credit).boxed(),
-        ))
+        Ok(Response::new(blocks.into_inner().map_ok(self.1).boxed()))
     }
 }
 
@@ -76,13 +82,41 @@ fn alter_first_credit(block: ExportedBlock) -> ExportedBlock {
     }
 }
 
-fn start_proxy(url: &str) -> String {
+/// Alters a credit, and its message in the source's slice in the same way.
+fn alter_credit_and_slice(block: ExportedBlock) -> ExportedBlock {
+    let mut altered = alter_first_credit(block.clone());
+    let Some(index) =
+        std::iter::zip(&block.trace, &altered.trace).position(|(old, new)| old != new)
+    else {
+        return altered;
+    };
+    // These bytes of a transfer include its sender and its payment's id.
+    let range = index - 64..index + 1;
+    for bytes in &mut altered.source_slices {
+        let mut evidence: SliceEvidence = decode(bytes).unwrap();
+        let mut windows = evidence.slice.windows(range.len());
+        if let Some(offset) = windows.position(|window| *window == block.trace[range.clone()]) {
+            evidence.slice[offset + 64] ^= 1;
+            *bytes = encode(&evidence).into();
+            return altered;
+        }
+    }
+    panic!("no slice of block {} has its credit", block.height);
+}
+
+/// A gateway of release 0.5.0 sends none.
+fn remove_source_slices(mut block: ExportedBlock) -> ExportedBlock {
+    block.source_slices.clear();
+    block
+}
+
+fn start_proxy(url: &str, alteration: Alteration) -> String {
     let channel = Endpoint::from_shared(url.to_owned())
         .unwrap()
         .connect_lazy();
     let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
     let proxy_url = format!("http://{}", incoming.local_addr().unwrap());
-    let service = RubiconServer::new(Proxy(RubiconClient::new(channel)));
+    let service = RubiconServer::new(Proxy(RubiconClient::new(channel), alteration));
     tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
     proxy_url
 }
@@ -115,10 +149,27 @@ async fn altered_credit_in_an_export_of_version_1_or_2_is_refused() {
                 .any(|block| alter_first_credit(block.clone()) != *block)
         );
 
+        let export_through_gateway = async |alteration| {
+            let url = start_proxy(&fixture.get_gateway_url(), alteration);
+            export_shard(&Client::connect(&url).await.unwrap(), to_height).await
+        };
+        let alterations: [Alteration; _] = [alter_first_credit, alter_credit_and_slice, |block| {
+            remove_source_slices(alter_first_credit(block))
+        }];
+        for alteration in alterations {
+            let outcome = export_through_gateway(alteration).await.map(drop);
+            let error = outcome.expect_err("a credit that a gateway has altered verifies");
+            assert!(error.message.contains("a credit differs"), "{error}");
+        }
+        let blocks = export_through_gateway(remove_source_slices).await.unwrap();
+        assert!(
+            (blocks.iter().map(|block| &block.trace)).eq(expected.iter().map(|block| &block.trace))
+        );
+
         let mut chain_info = honest.chain_info().clone();
         let honest_indexer_urls = chain_info.indexer_urls.clone();
         for url in (chain_info.collator_urls.iter_mut()).chain(&mut chain_info.indexer_urls) {
-            *url = start_proxy(url);
+            *url = start_proxy(url, alter_first_credit);
         }
         let client = Client::from_chain_info(chain_info.clone()).unwrap();
         let outcome = export_shard(&client, to_height).await.map(drop);
