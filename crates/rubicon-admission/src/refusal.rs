@@ -37,6 +37,7 @@ impl From<Rejection> for Refusal {
             Rejection::SequencePending => Self::new(Reason::SequencePending, TICK_MS),
             Rejection::Unfunded => UNFUNDED,
             Rejection::TooLarge => MALFORMED,
+            Rejection::FeeTooHigh => FEE_TOO_HIGH,
         }
     }
 }

@@ -72,10 +72,12 @@ impl<A: Application> SharedMempool<A> {
             bytes: MAX_BATCH_BYTES as u64,
             ..Size::MAX
         };
-        let (shard, (mut mempool, _)) = (&self.chain.blocks, self.lock());
+        let (shard, (mut mempool, now)) = (&self.chain.blocks, self.lock());
         if let Some(engine) = shard.engines.get_engine(space.parent_master_ref) {
             mempool.set_limits(engine.limits());
-            mempool.reject_oversized(ExternalSummary::new::<A>);
+            mempool.reject_outdated_externals(now, ExternalSummary::new::<A>, |external| {
+                A::exceeds_max_fee(engine.executor(), external)
+            });
         }
         mempool.limit_block_work(space.external_work);
         let expected_external_work = mempool.predict_block_work();

@@ -130,6 +130,12 @@ impl SequenceBounds {
         }
     }
 
+    /// The highest bound that any session has stated for the external with `id`, or 0.
+    pub fn get_highest_bound(&self, id: &Hash) -> u64 {
+        (self.bounds.get(&get_key(id)).into_iter().flatten())
+            .fold(0, |highest, bound| bound.min_next_sequence.max(highest))
+    }
+
     /// The bound that another session has stated for the external of `candidate`, or 0.
     #[inline]
     fn get_foreign_bound<X>(&self, now_ms: MonotonicMs, candidate: &Candidate<X>) -> u64 {

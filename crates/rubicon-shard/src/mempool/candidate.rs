@@ -36,6 +36,8 @@ pub enum Rejection {
     Unfunded,
     /// It exceeds the limits of a whole block.
     TooLarge,
+    /// The next block's fee exceeds the maximum that it allows.
+    FeeTooHigh,
 }
 
 /// How a connection's signatures are checked. A batch gives one verdict, so forged signatures are

@@ -1,6 +1,6 @@
 //! Moves externals between the mempool's states, within the window.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{Address, Hash, Limits, MonotonicMs};
@@ -128,21 +128,49 @@ impl<X> Mempool<X> {
         })
     }
 
-    /// If the next ready external exceeds the limits, which were lowered after it was accepted,
-    /// rejects every such external. It would otherwise block all those behind it.
-    pub fn reject_oversized(&mut self, summarize_external: impl Fn(&X) -> ExternalSummary) {
-        if (self.ready.front()).is_none_or(|next| self.fits_in_block(next.size)) {
+    /// Rejects the ready externals that a change of the limits or the fee excludes from the next block,
+    /// and those of their successors that may not skip them.
+    pub fn reject_outdated_externals(
+        &mut self,
+        now: Now,
+        summarize_external: impl Fn(&X) -> ExternalSummary,
+        exceeds_max_fee: impl Fn(&X) -> bool,
+    ) {
+        let find_rejection = |mempool: &Self, entry: &ReadyExternal<X>| {
+            (!mempool.fits_in_block(entry.size))
+                .then_some(Rejection::TooLarge)
+                .or_else(|| exceeds_max_fee(&entry.external).then_some(Rejection::FeeTooHigh))
+        };
+        if (self.ready.iter()).all(|entry| find_rejection(self, entry).is_none()) {
             return;
         }
+        self.collect_released(now);
+        // Of each sender with a rejected external, the sequence number after those that stay.
+        let (mut next_sequences, mut rejected) = (BTreeMap::new(), Vec::new());
         for entry in std::mem::take(&mut self.ready) {
-            if self.fits_in_block(entry.size) {
-                self.ready.push_back(entry);
-                continue;
-            }
-            self.ready_size -= entry.size;
             let summary = summarize_external(&entry.external);
+            let is_after_gap = (next_sequences.get(&summary.sender))
+                .is_some_and(|&next| !self.senders.may_run_at(&summary, next));
+            match find_rejection(self, &entry).or(is_after_gap.then_some(Rejection::SequenceGap)) {
+                Some(rejection) => {
+                    self.ready_size -= entry.size;
+                    (next_sequences.entry(summary.sender)).or_insert(summary.sequence);
+                    rejected.push((summary, rejection));
+                }
+                None => {
+                    (next_sequences.entry(summary.sender))
+                        .and_modify(|next| *next = summary.sequence.saturating_add(1).max(*next));
+                    self.ready.push_back(entry);
+                }
+            }
+        }
+        // A removal releases held successors, so they must see the gap first.
+        for (sender, next_sequence) in next_sequences {
+            self.senders.lower_next_sequence(&sender, next_sequence);
+        }
+        for (summary, rejection) in rejected {
             if let Some((submissions, _)) = self.remove_external(&summary, OutcomeClass::Skipped) {
-                let rejections = submissions.map(|submission| (submission, Rejection::TooLarge));
+                let rejections = submissions.map(|submission| (submission, rejection));
                 self.senders.totals.rejected.extend(rejections);
             }
         }

@@ -181,6 +181,72 @@ fn external_that_fits_in_no_block_is_rejected() {
     assert_eq!(owner.mempool.take_rejections(), expected);
 }
 
+/// Accepts sequence numbers 0 to 29, of which 20 are ready and the others held. A change then excludes
+/// number 5. Returns what enters blocks, and the rejections by sequence number.
+fn run_with_outdated_external(
+    rejection: Rejection,
+    has_bounds: bool,
+) -> (Vec<u64>, Vec<(u64, Rejection)>) {
+    let mut limits = Limits {
+        max_account_work: 21,
+        ..Limits::default()
+    };
+    let mut owner = Owner {
+        mempool: Mempool::new(read_clocks(0), &limits, 1, 1),
+        now_ms: 0,
+    };
+    let candidates = (0..30).map(|sequence| {
+        let mut candidate = create_candidate(1, sequence, 1, sequence);
+        candidate.min_next_sequence = sequence * u64::from(has_bounds);
+        candidate.size.declared_work += u64::from(sequence == 5);
+        candidate
+    });
+    let chunk = Chunk {
+        candidates: candidates.collect(),
+        byte_count: 1,
+    };
+    owner.mempool.push_chunk(read_clocks(0), 1, chunk);
+    owner.run_until(TICK_MS - 1);
+    assert_eq!(owner.mempool.ready_size().count, 20);
+    let original_limits = limits.clone();
+    if rejection == Rejection::TooLarge {
+        limits.max_external_work = 1;
+    }
+    owner.mempool.set_limits(&limits);
+    owner.mempool.reject_outdated_externals(
+        read_clocks(owner.now_ms),
+        |&sequence| create_candidate(1, sequence, 1, sequence).summary,
+        |&sequence| rejection == Rejection::FeeTooHigh && sequence == 5,
+    );
+    owner.mempool.set_limits(&original_limits);
+    let included = (0..4).flat_map(|_| owner.build_block().0).collect();
+    let rejections = (owner.mempool.take_rejections().into_iter())
+        .map(|(submission, rejection)| (submission.index, rejection));
+    (included, rejections.collect())
+}
+
+#[test]
+fn successors_with_bounds_do_not_skip_an_external_that_a_change_excludes() {
+    for rejection in [Rejection::FeeTooHigh, Rejection::TooLarge] {
+        let gaps = (6..30).map(|sequence| (sequence, Rejection::SequenceGap));
+        let expected = Vec::from_iter([(5, rejection)].into_iter().chain(gaps));
+        assert_eq!(
+            run_with_outdated_external(rejection, true),
+            (Vec::from_iter(0..5), expected)
+        );
+    }
+}
+
+#[test]
+fn successors_without_bounds_skip_an_external_that_a_change_excludes() {
+    for rejection in [Rejection::FeeTooHigh, Rejection::TooLarge] {
+        assert_eq!(
+            run_with_outdated_external(rejection, false),
+            (Vec::from_iter((0..5).chain(6..30)), vec![(5, rejection)])
+        );
+    }
+}
+
 #[test]
 fn predecessor_in_the_same_batch_runs_first_after_the_gap_wait() {
     let mut owner = Owner::new();

@@ -38,6 +38,7 @@ struct Pending {
     copies: Vec<SubmissionId>,
     reservation: Reservation,
     changes_keys: bool,
+    min_next_sequence: u64,
 }
 
 struct Held<X> {
@@ -180,6 +181,7 @@ impl<X> Senders<X> {
             submission: candidate.submission,
             copies: Vec::new(),
             changes_keys: candidate.changes_keys,
+            min_next_sequence: candidate.min_next_sequence,
             reservation,
         });
         sender.pending_count += 1;
@@ -217,6 +219,24 @@ impl<X> Senders<X> {
             false => self.release_held(address, false),
         }
         Ok(())
+    }
+
+    /// Whether a released external may run when its sender's next sequence number is `next_sequence`.
+    /// One whose submission was forgotten may skip no number.
+    pub fn may_run_at(&self, summary: &ExternalSummary, next_sequence: u64) -> bool {
+        let allows_gap = |pending: &Pending| {
+            let shared_bound = self.totals.bounds.get_highest_bound(&summary.id);
+            summary.allows_gaps && pending.min_next_sequence.max(shared_bound) <= next_sequence
+        };
+        summary.sequence <= next_sequence
+            || self.totals.pending.get(&summary.id).is_some_and(allows_gap)
+    }
+
+    /// Records that the released externals of `address` from `next_sequence` on will enter no block.
+    pub fn lower_next_sequence(&mut self, address: &Address, next_sequence: u64) {
+        if let Some(sender) = self.senders.get_mut(address) {
+            sender.next_sequence = sender.next_sequence.min(next_sequence);
+        }
     }
 
     /// Keeps every gap open until the next [`Self::release_gaps`].
