@@ -17,4 +17,4 @@ The same reading showed that a proposal's id can now repeat, so a slow sync from
 (`sync_from_before_a_step_back_of_the_clock_makes_no_new_block_durable`).
 
 Another independent model then showed two gaps. The guard skipped steps of over an hour as confirmed, which a long outage does not need, so a payment settled 110 minutes late (readers3-2).
-That exception is gone (`owner_takes_no_payments_after_a_step_back_of_any_size`). The guard still lasts only one term (readers3-1), which is part of suspected-3, and open.
+That exception is gone (`owner_takes_no_payments_after_a_step_back_of_any_size`). The guard also [lasted only one term](readers3-1-clock-guard-of-one-term.md).

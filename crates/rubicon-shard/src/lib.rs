@@ -18,6 +18,7 @@
 mod action;
 mod builder;
 mod candidates;
+mod clock_guard;
 mod config;
 mod context;
 mod event;

@@ -13,6 +13,7 @@ use crate::{
     action::Action,
     builder::Builder,
     candidates::{Candidates, Stage},
+    clock_guard::ClockGuard,
     config::ShardConfig,
     context::{Context, Now},
     event::{BatchSummary, Event, FinalTip, Flush, InboundView, Probe},
@@ -45,6 +46,7 @@ pub struct ShardMachine<B> {
     synchronizer: Synchronizer,
     role: Role<B>,
     limiter: AttemptLimiter,
+    clock_guard: ClockGuard,
     /// Each collator's last sealed proposal that overtook the master block that starts its term.
     early_proposals: BTreeMap<NodeId, Proposal>,
     voted_height: u64,
@@ -111,6 +113,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             builder: Builder::default(),
             synchronizer: Synchronizer::default(),
             limiter: AttemptLimiter::default(),
+            clock_guard: ClockGuard::default(),
             early_proposals: BTreeMap::new(),
             voted_height: 0,
             has_new_events: false,
@@ -199,6 +202,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Event::LastPlanChecked => self.role = Role::Standby(Standby::default()),
         }
+        self.track_chain_time();
     }
 
     /// Returns the next action, if there is one.
@@ -246,6 +250,21 @@ impl<B: BatchSummary> ShardMachine<B> {
             owner_term,
             certified_tick_ms,
             voted_height: self.voted_height,
+        }
+    }
+
+    fn track_chain_time(&mut self) {
+        let (context, guard) = (&self.context, &mut self.clock_guard);
+        if !self.synchronizer.is_master_synced {
+            guard.record_final_time(context.now, context.master.time_ms);
+        } else if let Some(step_ms) = guard.record_reading(context.now)
+            && !context.config.is_verifier
+        {
+            tracing::warn!(
+                shard = context.config.shard.0,
+                step_ms,
+                "the chain clock has stepped back; blocks take no payments for step_ms, or until this collator is restarted"
+            );
         }
     }
 
@@ -419,7 +438,12 @@ impl<B: BatchSummary> ShardMachine<B> {
                     }
                 }
             }
-            Role::Owner(owner) => owner.advance(context, builder.final_height(), &self.limiter),
+            Role::Owner(owner) => owner.advance(
+                context,
+                builder.final_height(),
+                &self.limiter,
+                &mut self.clock_guard,
+            ),
             Role::Standby(standby) => standby.advance(context, builder.final_height()),
             Role::Verifier(_) | Role::Starting | Role::CheckingLastPlan => {}
         }

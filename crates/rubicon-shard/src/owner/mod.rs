@@ -21,9 +21,10 @@ use self::{
 };
 use crate::{
     action::Action,
+    clock_guard::ClockGuard,
     context::Context,
     event::{BatchSummary, FinalTip, Flush},
-    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId, has_clock_stepped_back},
+    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId},
 };
 
 /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
@@ -42,11 +43,6 @@ pub(crate) struct Owner<B> {
     draft: Option<Draft<B>>,
     /// The chain time of the last sealed proposal. Verifiers accept one per tick.
     sealed_tick_ms: u64,
-    /// The chain clock at the last decision.
-    clock_ms: u64,
-    /// The time from which the chain clock has stepped back. Earlier blocks take no externals, because
-    /// that time may have been right, and they would execute expired ones.
-    stepped_from_ms: u64,
     /// The tick of the last `aborted` event, so that retries within a tick log once.
     aborted_tick_ms: u64,
     /// The attempts that have timed out since the master chain reached `master_height`.
@@ -66,8 +62,6 @@ impl<B: BatchSummary> Owner<B> {
             attempts: VecDeque::new(),
             draft: None,
             sealed_tick_ms,
-            clock_ms: 0,
-            stepped_from_ms: 0,
             aborted_tick_ms: 0,
             timeout_count: 0,
             master_height: 0,
@@ -81,6 +75,7 @@ impl<B: BatchSummary> Owner<B> {
         context: &mut Context<B>,
         final_height: u64,
         limiter: &AttemptLimiter,
+        clock_guard: &mut ClockGuard,
     ) {
         self.attempts
             .iter_mut()
@@ -93,9 +88,8 @@ impl<B: BatchSummary> Owner<B> {
                 self.master_delay_ms = context.now.chain_ms.saturating_sub(context.master.time_ms);
             }
         }
-        let previous_ms = std::mem::replace(&mut self.clock_ms, context.now.chain_ms);
-        if has_clock_stepped_back(previous_ms, self.clock_ms) {
-            self.handle_clock_step(context, previous_ms);
+        if std::mem::take(&mut clock_guard.has_unhandled_step) {
+            self.handle_clock_step(context);
         }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
@@ -110,23 +104,16 @@ impl<B: BatchSummary> Owner<B> {
         self.open_draft(context, final_height, limiter);
         let may_seal = self.attempts.back().is_none_or(Attempt::is_certified);
         if let Some(draft) = &mut self.draft {
-            let takes_externals = draft.proposal.chain_time_ms >= self.stepped_from_ms;
+            let takes_externals = draft.proposal.chain_time_ms >= clock_guard.stepped_from_ms;
             draft.request_flush(context, may_seal, takes_externals);
         }
     }
 
-    /// Resumes at the current tick, after the chain clock has stepped back from `previous_ms`.
-    fn handle_clock_step(&mut self, context: &mut Context<B>, previous_ms: u64) {
+    /// Resumes at the current tick, after the chain clock has stepped back.
+    fn handle_clock_step(&mut self, context: &mut Context<B>) {
         self.sealed_tick_ms = context.now.tick_ms();
         let certified = self.attempts.iter().filter(|entry| entry.is_certified());
         self.abandon_from(context, certified.count(), "clock_stepped");
-        let step_ms = previous_ms - self.clock_ms;
-        self.stepped_from_ms = self.stepped_from_ms.max(previous_ms);
-        tracing::warn!(
-            shard = context.config.shard.0,
-            step_ms,
-            "the chain clock has stepped back; blocks take no payments for step_ms, or until this collator is restarted"
-        );
     }
 
     /// Fixes the next block's parent and tick, as soon as the parent has been built.

@@ -6,7 +6,7 @@ use rubicon_engine::SliceContent;
 use rubicon_shard::{Event, Flush, window::FLUSH_OFFSETS_MS};
 use rubicon_types::{Header, TICK_MS};
 
-use crate::fixture::{OWNER, Replica, START_MS, TestBatch, create_header, create_tip};
+use crate::fixture::{OWNER, Replica, STANDBY, START_MS, TestBatch, create_header, create_tip};
 
 pub fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
     replica.handle_event(Event::ExternalsTaken(Flush {
@@ -239,5 +239,42 @@ fn owner_takes_no_payments_after_a_step_back_of_any_size() {
         replica.advance_to(START_OFFSET_MS + TICK_MS);
         let takes_payments = replica.block_space.unwrap().batch_count > 0;
         assert_eq!(takes_payments, step_ms == 0, "step_ms is {step_ms}");
+    }
+}
+
+/// Starts a term of collator `owner`.
+fn start_term(replica: &mut Replica, owner: u16) {
+    let entry = &mut replica.master.shards[0];
+    (entry.owner, entry.term) = (owner, entry.term + 1);
+    replica.finalize_in_master(&[], 1);
+}
+
+/// Whether the next flush after `elapsed_ms` takes payments.
+fn takes_payments_at(replica: &mut Replica, elapsed_ms: u64) -> bool {
+    replica.block_space = None;
+    replica.resume_at(elapsed_ms);
+    replica.advance_to(elapsed_ms + TICK_MS);
+    replica.block_space.unwrap().batch_count > 0
+}
+
+#[test]
+fn term_that_starts_after_a_step_back_takes_no_payments_for_that_long() {
+    const STEP_MS: u64 = 50 * TICK_MS;
+    const STEPPED_AT_MS: u64 = 60 * TICK_MS;
+    for (local_id, index) in [(OWNER, 0), (STANDBY, 1)] {
+        for delay_ms in [0, STEP_MS - 3 * TICK_MS, STEP_MS] {
+            let mut replica = Replica::start(local_id);
+            // It has no event between its start and the step.
+            replica.clock_lag_ms = STEP_MS;
+            replica.resume_at(STEPPED_AT_MS);
+            start_term(&mut replica, 1 - index);
+            replica.resume_at(STEPPED_AT_MS + delay_ms);
+            start_term(&mut replica, index);
+            assert_eq!(
+                takes_payments_at(&mut replica, STEPPED_AT_MS + delay_ms),
+                delay_ms == STEP_MS,
+                "local_id is {local_id:?}, delay_ms is {delay_ms}"
+            );
+        }
     }
 }

@@ -335,3 +335,39 @@ fn owner_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slow_
         cluster.sleep_ms(25_000).await;
     });
 }
+
+/// Submits a payment that has expired while the chain was stopped for 46 s. Of the collators of
+/// `SOURCE`, only the standby is left. It runs from `standby_start_ms` after the stop.
+fn submit_expired_payment_to_the_standby(standby_start_ms: u64) {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let recipient = Recipient {
+            address: cluster.chain.get_address(SOURCE, 1),
+            amount: 1,
+        };
+        // It expires after 20 s.
+        let content = cluster.create_content(key, Action::Transfers(vec![recipient]));
+        let collators = cluster.chain.list_collators(SOURCE);
+        cluster.kill_node(collators[0]);
+        if standby_start_ms > 0 {
+            cluster.start_fault(&collators[1..], Fault::PowerLoss, standby_start_ms);
+        }
+        reboot_with_lag(cluster, &cluster.chain.list_verifiers(SOURCE), 43_000).await;
+        assert!(shard_resumes_within(cluster, 15_000).await);
+        let payment = cluster.submit_content(&content, key);
+        wait_for_answer(cluster, payment, PaymentStatus::Expired, 60_000).await;
+        // Payments resume once chain time has made up for the step.
+        cluster.sleep_ms(25_000).await;
+    });
+}
+
+#[test]
+fn standby_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slow_clocks() {
+    submit_expired_payment_to_the_standby(0);
+}
+
+#[test]
+fn collator_that_waited_for_validators_with_slow_clocks_executes_no_expired_payment() {
+    submit_expired_payment_to_the_standby(5_000);
+}
