@@ -12,4 +12,6 @@ for a status, trace or statement while another one restarted.
 **Tests.** `block_is_not_reported_as_pruned_while_its_last_holder_is_down`, `status_is_not_pruned_while_another_server_restarts` and `history_is_not_pruned_while_the_spare_restarts`.
 `search_for_a_pruned_block_asks_few_unreachable_providers` expected the wrong answer, and now expects an error that clients get as `unavailable`, within the same time.
 
-**Open.** A trace still reads `pruned` if no validator sends an old master block within 2 s.
+**Master blocks.** A block or its trace also read `pruned` if no validator sent an old master block within 2 s. A replica now takes it from the block's provider. A trace is pruned only once every replica of
+its shard has answered that it lacks that master block; one of release 0.5.0 cannot, which gives `unavailable`. The tests are `block_is_read_with_the_master_block_of_its_provider`
+and `trace_is_not_reported_as_pruned_while_a_master_block_is_late`.

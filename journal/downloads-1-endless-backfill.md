@@ -6,8 +6,9 @@
 
 **Cause.** The outcome window loads old blocks until one is pruned, and no block counted as pruned while a replica was down.
 
-**Fix.** It also stops at a block that a quorum of the verifiers lacks, unless a silent collator must keep that block because there is no indexer. A read of that block is still `unavailable`.
+**Fix.** It also stops at a block that a quorum of the verifiers lacks, if the shard has an indexer. A read of that block is still `unavailable`.
 
-**Cost.** A payment of such a block can read `pruned` if no indexer has it, although a verifier that is down still does.
+**Cost.** A collator's own port says `pruned` for a payment of such a block, and the SDK then takes the indexer's answer. Without an indexer, the first version of this fix
+gave clients that `pruned`, although a verifier that was down had the block. There, old payments now stay undecided for up to 90 s if both collators lack a recent block while a replica is down.
 
-**Test.** `search_for_a_pruned_block_asks_few_unreachable_providers` checks the error at which the window stops.
+**Tests.** `block_is_unavailable_without_an_indexer_while_a_verifier_is_down`; and `search_for_a_pruned_block_asks_few_unreachable_providers`, which now lists an indexer, checks the error at which the window stops.

@@ -14,6 +14,7 @@ use crate::{
     batch_collection::CollectedBatch,
     block_cache::FinalBlock,
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, ReadError, create_finality},
+    master_blocks::import_master_block,
     peers::FetchError,
     prepared_block::PreparedBlock,
     protocol::{ArchivedBlock, BlockResponse, Request},
@@ -44,7 +45,7 @@ impl<A: Application> BlockStore<A> {
         };
         // The proof of a settlement can reach back through two outcome windows.
         let is_recent = height + 2 * self.process.recent_block_count as u64 > self.final_height();
-        if !(is_recent && self.process.has_archive && self.keeps_recent_data()) {
+        if !(is_recent && self.reads_archive()) {
             return Err(error);
         }
         (self.fetch_archived_block(height).await).map_err(|archive_error| match archive_error {
@@ -133,6 +134,12 @@ impl<A: Application> BlockStore<A> {
                     true => FetchError::Absent,
                     false => FetchError::Failed,
                 };
+                // The validators may have pruned that master block.
+                if error == FetchError::Absent
+                    && !self.process.master.is_stored(response.master_height)
+                {
+                    let _ = import_master_block(&self.process, peer, response.master_height).await;
+                }
                 let certified = self
                     .find_final_header(response.master_height, height)
                     .await
@@ -199,12 +206,9 @@ impl<A: Application> BlockStore<A> {
             .iter()
             .filter(|peer| holders.verifiers.contains_key(peer)))
         .count();
-        // Without an indexer, the collators keep recent blocks for longer than the verifiers do.
-        let may_have_holder = self.keeps_recent_data()
-            && (holders.replicas.iter())
-                .any(|peer| holders.is_collator(*peer) && !lacking.contains(peer));
+        // Without an indexer, a client would take the outcome window's `pruned` as definite.
         let is_probably_pruned =
-            verifier_count >= compute_quorum(holders.verifiers.len()) && !may_have_holder;
+            verifier_count >= compute_quorum(holders.verifiers.len()) && !self.keeps_recent_data();
         block.map_err(|error| match error {
             FetchError::Absent => ReadError::Pruned,
             FetchError::Failed if is_probably_pruned => ReadError::ProbablyPruned,

@@ -101,6 +101,11 @@ impl ShardContext {
         !process.is_verifier() && !topology.iter().any(|(node, _)| has_shard(node))
     }
 
+    /// Whether this replica asks an archiver for the recent data that the other replicas have pruned.
+    pub fn reads_archive(&self) -> bool {
+        self.process.has_archive && self.keeps_recent_data()
+    }
+
     /// Reads this shard's entry in the latest final master state.
     pub fn read_master_entry<R>(&self, read: impl FnOnce(&ShardEntry) -> R) -> R {
         read(&self.process.master.watch_state().borrow().shards[self.id.index()])

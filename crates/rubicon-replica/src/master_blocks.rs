@@ -5,10 +5,11 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 use futures::future::join_all;
 use rubicon_archive::protocol::MasterBlocks;
 use rubicon_master::FinalMasterBlock;
-use rubicon_types::ShardId;
+use rubicon_types::{NodeId, ShardId};
 
 use crate::{
     blocks::HISTORY_TIMEOUT,
+    peers::FetchError,
     process::{MasterCoverage, Process},
     protocol::Request,
     scrub_timer::ScrubTimer,
@@ -38,6 +39,24 @@ pub(crate) async fn collect_master_blocks<F: Future<Output = Option<Arc<FinalMas
         blocks.push(block);
     }
     (!blocks.is_empty()).then_some(blocks)
+}
+
+/// Stores the final block at `height`, which must not be above the head's, from the log of `peer`.
+pub(crate) async fn import_master_block(
+    process: &Process,
+    peer: NodeId,
+    height: u64,
+) -> Result<(), FetchError> {
+    let request = Request::MasterBlocks {
+        heights: vec![height],
+    };
+    let mut blocks: MasterBlocks = process.peers.try_request_from(peer, &request).await?;
+    let block = blocks.pop().filter(|block| block.block.height == height);
+    let is_stored = (process
+        .master
+        .import_block(block.ok_or(FetchError::Failed)?))
+    .await;
+    is_stored.then_some(()).ok_or(FetchError::Failed)
 }
 
 /// Returns the final block at the first of `heights`. If the log has no intact copy, this fetches it

@@ -13,6 +13,7 @@ use crate::{
     block_cache::FinalBlock,
     blocks::{HISTORY_TIMEOUT, ReadError},
     inbound::Inbound,
+    master_blocks::restore_master_block,
     peers::FetchError,
     segments::{Selection, list_uncounted, merge_segment},
     slices,
@@ -108,11 +109,16 @@ async fn load_old_segment<A: Application>(
     let shard = &inbound.loader.shard;
     let runtime = &shard.process.runtime;
     let get_complete_height = || inbound.get_view().complete_master_height;
+    let is_archived = slices::is_read_from_archive(shard, master_height);
+    if is_archived {
+        restore_master_block(&shard.process, std::iter::once(master_height)).await;
+    }
     let is_pruned = async {
         let complete_height = get_complete_height();
         runtime.sleep(PRUNING_CHECK_DELAY).await;
         // While new segments do not arrive either, the cause may be an outage.
-        get_complete_height() > complete_height
+        !is_archived
+            && get_complete_height() > complete_height
             && master_height
                 < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
             && slices::check_segment(&inbound.loader, master_height).await

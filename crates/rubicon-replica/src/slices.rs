@@ -14,6 +14,7 @@ use rubicon_types::{Header, MonotonicMs, NodeId, ShardId, Slice};
 use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
     context::{ShardMap, ShardMapWatch},
+    master_blocks::import_master_block,
     peers::{FetchError, HEDGE_DELAY, RETRY_DELAY},
     protocol::{CompactSlice, MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
@@ -92,9 +93,12 @@ pub(crate) async fn load_segment<A: Application>(
     }
     let (mut round, mut archive_request_at_ms) = (0, MonotonicMs::ZERO);
     while load.missing_count > 0 {
-        if round == MAX_HEDGE_FACTOR && runtime.monotonic_ms() >= archive_request_at_ms {
+        let is_prunable = round > 1 && is_read_from_archive(shard, master_height);
+        if (round == MAX_HEDGE_FACTOR || is_prunable)
+            && runtime.monotonic_ms() >= archive_request_at_ms
+        {
             archive_request_at_ms = runtime.monotonic_ms() + ARCHIVE_RETRY_DELAY_MS;
-            load.request_archived_slices();
+            load.request_archived_slices(is_prunable);
         }
         if round > 1
             && let Some(missing) = load.find_missing_slice()
@@ -137,7 +141,16 @@ pub(crate) async fn load_segment<A: Application>(
     }
 }
 
-/// Fails if no reachable replica has master block `master_height`, or one of its slices for `shard`.
+/// Whether the replicas may have pruned the segment at `master_height`, and `shard` then reads it from the archive.
+pub(crate) fn is_read_from_archive(
+    shard: &BlockStore<impl Application>,
+    master_height: u64,
+) -> bool {
+    master_height < shard.read_master_entry(|entry| entry.header.retain_from_master_height)
+        && shard.reads_archive()
+}
+
+/// Fails with [`FetchError::Absent`] if every replica lacks master block `master_height`, or one of its slices for `shard`.
 pub(crate) async fn check_segment<A: Application>(
     SliceLoader {
         shard,
@@ -146,11 +159,10 @@ pub(crate) async fn check_segment<A: Application>(
     master_height: u64,
 ) -> Result<(), FetchError> {
     let process = &shard.process;
-    let master_block = process
-        .master
-        .fetch_block(master_height, HISTORY_TIMEOUT)
-        .await
-        .ok_or(FetchError::Absent)?;
+    let Some(master_block) = (process.master.fetch_block(master_height, HISTORY_TIMEOUT)).await
+    else {
+        return check_master_block(shard, master_height).await;
+    };
     for header in list_sources(&master_block, shard.id) {
         if shard.log.read_inbound_slice(header).await.is_some() {
             continue;
@@ -167,6 +179,25 @@ pub(crate) async fn check_segment<A: Application>(
         fetch_slice(shard, header, shard.id).await?;
     }
     Ok(())
+}
+
+/// Asks each other replica of `shard` once for master block `master_height`, and stores it.
+async fn check_master_block<A: Application>(
+    shard: &BlockStore<A>,
+    master_height: u64,
+) -> Result<(), FetchError> {
+    let (peers, holders) = (&shard.process.peers, shard.get_holders());
+    let providers = peers.rank_providers(&holders.providers);
+    let fetch = |peer| import_master_block(&shard.process, peer, master_height);
+    let accept = |()| std::future::ready(Some(()));
+    (peers.fetch_from_holders(
+        providers,
+        &holders.replicas,
+        BLOCK_HEDGE_DELAY,
+        fetch,
+        accept,
+    ))
+    .await
 }
 
 /// Asks each other holder of the block with `header` once for its slice for `destination`.
@@ -261,15 +292,17 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
         })
     }
 
-    /// Asks the archivers for each missing slice without a reachable provider. A running provider repairs its own copy.
-    fn request_archived_slices(&self) {
+    /// Asks the archivers for each missing slice without a reachable provider. A running provider repairs
+    /// its own copy, unless the segment `is_prunable`.
+    fn request_archived_slices(&self, is_prunable: bool) {
         let (shard, process) = (self.shard, &self.shard.process);
         for (index, &header) in self.headers.iter().enumerate() {
             let providers = &process.peers.get_holders(header.shard).providers;
             if self.slices[index].is_none()
-                && !providers
-                    .iter()
-                    .any(|peer| process.network.is_reachable(*peer))
+                && (is_prunable
+                    || !providers
+                        .iter()
+                        .any(|peer| process.network.is_reachable(*peer)))
             {
                 let fetch = fetch_archived_slice(shard, self.master_height, header, shard.id);
                 self.deliver_slice(

@@ -129,11 +129,27 @@ fn block_that_providers_refuse_is_not_reported_as_pruned() {
     });
 }
 
+/// The outcome window starts above a block that is `ProbablyPruned`, and answers its payments as pruned.
+#[test]
+fn block_is_unavailable_without_an_indexer_while_a_verifier_is_down() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        let owner = restart_without_first_block(cluster).await;
+        cluster.kill_node(cluster.chain.list_verifiers(SOURCE)[0]);
+        let replica = cluster.get_replica(owner, SOURCE).unwrap();
+        assert_eq!(
+            replica.read_final_block(1).await.err(),
+            Some(ReadError::Unavailable)
+        );
+        cluster.start_node(cluster.chain.list_verifiers(SOURCE)[0]);
+    });
+}
+
 #[test]
 fn search_for_a_pruned_block_asks_few_unreachable_providers() {
     let parameters = ChainParameters {
         validator_count: 19,
         committee_size: 19,
+        history_roles: vec![rubicon_types::Role::Indexer { shards: None }],
         ..ChainParameters::default()
     };
     run_scenario(1, parameters, async |cluster| {
