@@ -123,7 +123,7 @@ def create_account(chain: Chain, key_path: Path, shard: int) -> str:
         key_path.unlink()
 
 
-def create_deployment(chain: Chain, input_directory: Path) -> dict[str, str]:
+def create_deployment(chain: Chain, input_directory: Path, limits: str = LIMITS) -> dict[str, str]:
     """Write the chain's files, and return the address of each account."""
     (input_directory / "keys").mkdir()
     addresses = {
@@ -133,7 +133,7 @@ def create_deployment(chain: Chain, input_directory: Path) -> dict[str, str]:
     inputs = {
         "hosts": f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = {FIRST_PORT}\n'
         "cores = 2\n",
-        "limits": LIMITS,
+        "limits": limits,
         "balances": "".join(f"{address},{OPENING_BALANCE}\n" for address in addresses.values()),
     }
     flags: list[object] = ["--shards", SHARD_COUNT, "--validators", 4, "--test-chain"]

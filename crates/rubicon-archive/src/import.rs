@@ -46,11 +46,15 @@ impl Archive {
 impl<A: Application> ArchiveReader<A> {
     /// The imported trace of the block with `header`. The caller checks it against `header`.
     pub async fn read_imported_trace(&self, header: &Header) -> Result<Option<Bytes>> {
+        self.apply_damage_policy(self.read_trace_entry(header).await)
+    }
+
+    /// Like [`Self::read_imported_trace`], but a damaged object is always an error.
+    pub(crate) async fn read_trace_entry(&self, header: &Header) -> Result<Option<Bytes>> {
         match header.epoch {
             IMPORT_EPOCH => {
                 let stream = format_trace_stream(header.shard);
-                let read = self.read_shard_entry(IMPORT_EPOCH, stream, header.height, |_| true);
-                self.apply_damage_policy(read.await)
+                (self.read_shard_entry(IMPORT_EPOCH, stream, header.height, |_| true)).await
             }
             _ => Ok(None),
         }

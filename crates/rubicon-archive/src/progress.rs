@@ -1,4 +1,4 @@
-//! Progress markers: how far each archiver has got. No other intact object is ever replaced.
+//! Progress markers: how far each archiver has got.
 
 use std::collections::BTreeMap;
 

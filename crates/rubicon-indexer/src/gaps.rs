@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_archive::Result;
 
-use crate::{ArchiveReader, History, database::Database, tip::Tip};
+use crate::{ArchiveReader, History, database::Database, tip::Tip, v1::read_imported_block};
 
 /// How often the archive is asked for lost blocks.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -56,19 +56,20 @@ impl Gap {
     }
 }
 
-/// The lost blocks within the retention window, except those of protocol version 1, which had no archive.
-fn list_losses(tip: &Tip, history: &History) -> Vec<RangeInclusive<u64>> {
+/// The lost blocks within the retention window, from master height `min_height`.
+fn list_losses(tip: &Tip, min_height: u64) -> Vec<RangeInclusive<u64>> {
     let first_time_ms = tip.get_time_ms().checked_sub(tip.retention_ms);
     (tip.lost_blocks.iter())
         .filter(|gap| gap.overlaps_times(first_time_ms, None))
-        .map(|gap| gap.first_height.max(history.get_v1_end_height())..=gap.last_height)
+        .map(|gap| gap.first_height.max(min_height)..=gap.last_height)
         .filter(|heights| !heights.is_empty())
         .collect()
 }
 
-/// The number of master heights at which the index lacks a block that it should have.
+/// The number of master heights at which the index lacks a block that it should have. Protocol
+/// version 1 had no archive, so only an archiver can count its losses.
 pub(crate) fn count_incomplete_heights(tip: &Tip, history: &History) -> usize {
-    list_losses(tip, history)
+    list_losses(tip, history.get_v1_end_height())
         .into_iter()
         .map(Iterator::count)
         .sum()
@@ -80,7 +81,7 @@ pub(crate) async fn wait_for_restored_block(database: &Database, history: &Histo
     let mut losses = Vec::new();
     loop {
         if losses.is_empty() {
-            losses = list_losses(&database.get_tip(), history);
+            losses = list_losses(&database.get_tip(), 1);
         }
         for heights in losses.split_off(losses.len().saturating_sub(MAX_RETRIED_GAPS)) {
             let reader = history.reader().clone_without_cache();
@@ -100,7 +101,9 @@ async fn is_archived(reader: &ArchiveReader, master_height: u64) -> Result<bool>
         return Ok(false);
     };
     for header in &master.headers {
-        if reader.read_shard_block(header).await?.is_none() {
+        if reader.read_shard_block(header).await?.is_none()
+            && read_imported_block(reader, header).await?.is_none()
+        {
             return Ok(false);
         }
     }

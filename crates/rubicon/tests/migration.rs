@@ -4,8 +4,8 @@
 #[path = "migration/altered_credits.rs"]
 mod altered_credits;
 mod common;
-#[path = "migration/known_issues.rs"]
-mod known_issues;
+#[path = "migration/pruned_history.rs"]
+mod pruned_history;
 #[path = "migration/upgrade_plans.rs"]
 mod upgrade_plans;
 
@@ -38,12 +38,13 @@ struct Fixture {
 
 impl Fixture {
     fn unpack(release: &str) -> Self {
+        Self::unpack_file(&format!("chain-{release}.tar.gz"))
+    }
+
+    fn unpack_file(file_name: &str) -> Self {
         let temporary = TempDir::new().unwrap();
         let status = Command::new("tar")
-            .args([
-                "-xzf",
-                &format!("{FIXTURE_DIRECTORY}/chain-{release}.tar.gz"),
-            ])
+            .args(["-xf", &format!("{FIXTURE_DIRECTORY}/{file_name}")])
             .current_dir(&temporary)
             .status();
         assert!(status.unwrap().success());

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `writer`, `buffer` | Append new blocks, and move the marker |
 //! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `migration_gaps` | Tells a loss from a block that release 0.3.0 had pruned |
 //! | `recoveries` | Hides the archived blocks that a recovery has abandoned |
 //! | `witness` | Shows validators the newest block, and learns of a fork from them |
 //! | `status` | Readiness |
@@ -12,6 +13,7 @@
 //! lost or rolled back: the acknowledgement is retracted, and the writer resumes from what is left.
 
 mod buffer;
+mod migration_gaps;
 mod recoveries;
 mod scrubber;
 mod status;

@@ -13,9 +13,11 @@ use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
-use super::{Archiver, POLL_INTERVAL, writer::BlockWriter};
+use super::{
+    Archiver, POLL_INTERVAL, migration_gaps::MigrationGaps, status::push_range, writer::BlockWriter,
+};
 use crate::{
-    ArchiveReader, Result,
+    ArchiveError, ArchiveReader, Result,
     error::ignore_invalid,
     history::{FAILURE_DELAY, Round},
     is_idle,
@@ -110,6 +112,13 @@ struct Refill {
     first_height: Option<u64>,
 }
 
+/// Why the archive has not returned a block.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    Missing,
+    Damaged,
+}
+
 struct Pass<'a, A> {
     archiver: &'a Archiver<A>,
     scope: Scope,
@@ -120,6 +129,7 @@ struct Pass<'a, A> {
     refill: Refill,
     /// The master heights of which a block exists nowhere.
     lost_heights: Vec<Range<u64>>,
+    migration_gaps: MigrationGaps,
     /// The heights of each shard's blocks that were checked.
     shard_heights: BTreeMap<ShardId, RangeInclusive<u64>>,
     byte_count: u64,
@@ -134,6 +144,7 @@ impl<'a, A: Application> Pass<'a, A> {
             reader: archiver.history.reader().clone_without_cache(),
             refill: Refill::default(),
             lost_heights: Vec::new(),
+            migration_gaps: MigrationGaps::default(),
             shard_heights: BTreeMap::new(),
             byte_count: 0,
         }
@@ -143,12 +154,14 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn run(mut self) -> Result<Duration> {
         let (history, status) = (&self.archiver.history, &self.archiver.status);
         let end_height = self.progress.master_height + 1;
-        let first_height = history.get_v1_end_height().min(end_height);
-        let held_height = (history.find_first_held_height().await).clamp(first_height, end_height);
+        let held_height = (history.find_first_held_height().await).clamp(1, end_height);
         let heights = match self.scope {
             Scope::Held => held_height..end_height,
-            Scope::Pruned => first_height..held_height,
+            Scope::Pruned => 1..held_height,
         };
+        if history.is_v1_height(heights.start) {
+            self.migration_gaps = self.archiver.read_migration_gaps().await?;
+        }
         let mut height = heights.start;
         while height < heights.end {
             if !self.is_current() {
@@ -165,6 +178,7 @@ impl<'a, A: Application> Pass<'a, A> {
         }
         self.write_refill().await?;
         if !heights.is_empty() && self.is_current() {
+            (self.archiver.shrink_migration_gaps(&self.migration_gaps)).await?;
             self.repair_primary_objects(heights.start..=heights.end - 1)
                 .await?;
         }
@@ -185,17 +199,22 @@ impl<'a, A: Application> Pass<'a, A> {
         epoch == self.progress.epoch && status.get_archived_height() >= self.progress.master_height
     }
 
-    /// Repeats `read` until it succeeds. A damaged object counts as missing.
+    /// Repeats `read` while the storage is unavailable.
     async fn retry_read<T, F: Future<Output = Result<Option<T>>>>(
         &self,
         read: impl Fn() -> F,
-    ) -> Option<T> {
+    ) -> Result<T, Absence> {
         let mut failure_count = 0;
         loop {
-            let result = ignore_invalid(read().await);
+            let result = read().await;
+            let absence = match result {
+                Err(ArchiveError::Invalid { .. }) => Absence::Damaged,
+                _ => Absence::Missing,
+            };
+            let result = ignore_invalid(result);
             record_result(self.archiver, self.scope, &mut failure_count, &result);
             if let Ok(value) = result {
-                return value;
+                return value.ok_or(absence);
             }
             self.archiver.runtime.sleep(FAILURE_DELAY).await;
         }
@@ -206,11 +225,16 @@ impl<'a, A: Application> Pass<'a, A> {
         let (history, reader) = (&self.archiver.history, &self.reader.clone());
         let read = || reader.find_unverified_block(height);
         let headers = match self.retry_read(read).await {
-            Some((block, _)) => block.headers,
-            None => {
+            Ok((block, _)) => block.headers,
+            Err(absence) => {
+                let gap_end = (self.migration_gaps.find_common_end(height))
+                    .filter(|_| absence == Absence::Missing);
                 let ask = || history.ask_for_master_block(height);
                 let name = format!("master block {height}");
-                match self.fetch_missing_block(height, name, ask).await {
+                match self
+                    .fetch_missing_block(height, name, gap_end.is_none(), ask)
+                    .await
+                {
                     Ok(block) => {
                         let full = block.full.clone();
                         self.refill.byte_count += borsh::object_length(&full).unwrap_or(0);
@@ -219,56 +243,93 @@ impl<'a, A: Application> Pass<'a, A> {
                         block.headers.clone()
                     }
                     Err(held_height) => {
-                        let end_height = held_height.clamp(height + 1, end_height);
+                        let boundary = gap_end.or(self.migration_gaps.find_next_start(height));
+                        let end_height = (held_height.min(boundary.unwrap_or(u64::MAX)))
+                            .clamp(height + 1, end_height);
                         let find_next = || reader.find_next_master_object(height, end_height);
                         let next_height = self.retry_read(find_next).await;
                         let next_height = next_height.unwrap_or(end_height);
-                        self.record_loss(height..next_height);
+                        if gap_end.is_none() {
+                            self.record_loss(height..next_height);
+                        }
                         return next_height;
                     }
                 }
             }
         };
+        let mut incomplete_shards = Vec::new();
         for header in &headers {
-            if self.archiver.shards.contains(header.shard) && !is_idle(header) {
-                self.check_shard_block(height, header).await;
+            if self.archiver.shards.contains(header.shard)
+                && !is_idle(header)
+                && !self.check_shard_block(height, header).await
+            {
+                incomplete_shards.push(header.shard);
+            }
+        }
+        for shard in self.archiver.shards.iter() {
+            if !incomplete_shards.contains(&shard) {
+                self.migration_gaps.record_found_height(shard, height);
             }
         }
         self.pace_reads(MASTER_BLOCK_COST_BYTES).await;
         height + 1
     }
 
-    async fn check_shard_block(&mut self, master_height: u64, header: &Header) {
+    /// Returns whether the archive or the refill has the block with `header`, or its imported trace.
+    async fn check_shard_block(&mut self, master_height: u64, header: &Header) -> bool {
         (self.shard_heights.entry(header.shard))
             .and_modify(|heights| *heights = *heights.start()..=header.height)
             .or_insert(header.height..=header.height);
         let history = &self.archiver.history;
         let read = || self.reader.read_encoded_block(header);
-        if let Some(bytes) = self.retry_read(read).await {
-            return self.pace_reads(bytes.len() as u64).await;
+        let block = self.retry_read(read).await;
+        let stored = match block {
+            Err(_) => (self.retry_read(|| self.reader.read_trace_entry(header))).await,
+            Ok(_) => block.clone(),
+        };
+        if let Ok(bytes) = &stored {
+            self.pace_reads(bytes.len() as u64).await;
+            if block != Err(Absence::Damaged) {
+                return true;
+            }
         }
+        let is_gap = block == Err(Absence::Missing)
+            && stored == Err(Absence::Missing)
+            && (self.migration_gaps).contains_shard_block(header.shard, master_height);
+        let is_required = stored.is_err() && !is_gap;
         let ask = || history.ask_for_shard_block(header);
         let name = describe_block(header);
-        match self.fetch_missing_block(master_height, name, ask).await {
+        match self
+            .fetch_missing_block(master_height, name, is_required, ask)
+            .await
+        {
             Ok((bytes, _)) => {
                 self.refill.byte_count += bytes.len();
                 let entries = self.refill.shard_entries.entry(header.shard).or_default();
                 entries.push((header.height, bytes));
+                true
             }
-            Err(_) => self.record_loss(master_height..master_height + 1),
+            Err(_) => {
+                if is_required {
+                    self.record_loss(master_height..master_height + 1);
+                }
+                stored.is_ok()
+            }
         }
     }
 
     /// Returns the block `name` from the replicas, or if it is lost, the next height that they have.
+    /// Unless it `is_required`, the search neither fails readiness nor waits for a failing replica.
     async fn fetch_missing_block<T, F: Future<Output = Round<T>>>(
         &mut self,
         master_height: u64,
         name: String,
+        is_required: bool,
         ask: impl Fn() -> F,
     ) -> Result<T, u64> {
         let archiver = self.archiver;
         // A replica's outage does not reopen an earlier verdict.
-        let was_lost = archiver.status.borrow().is_lost(master_height);
+        let was_lost = !is_required || archiver.status.borrow().is_lost(master_height);
         if !was_lost {
             self.start_refill(master_height, &name);
         }
@@ -317,10 +378,7 @@ impl<'a, A: Application> Pass<'a, A> {
                 "the archive lacks blocks that no replica has; restore them from a backup"
             );
         }
-        match self.lost_heights.last_mut() {
-            Some(last) if last.end >= heights.start => last.end = heights.end,
-            _ => self.lost_heights.push(heights),
-        }
+        push_range(&mut self.lost_heights, heights);
         let last = &self.lost_heights[self.lost_heights.len() - 1..];
         (self.archiver.status).send_modify(|status| status.set_lost_heights(&last[0], last));
     }

@@ -105,14 +105,8 @@ impl Status {
 
     /// Records that within `checked`, exactly the heights in `lost` are lost.
     pub fn set_lost_heights(&mut self, checked: &Range<u64>, lost: &[Range<u64>]) {
-        let unchecked = self.lost_heights.iter().flat_map(|range| {
-            [
-                range.start..range.end.min(checked.start),
-                range.start.max(checked.end)..range.end,
-            ]
-        });
-        let ranges = unchecked.chain(lost.iter().cloned());
-        self.lost_heights = ranges.filter(|range| !range.is_empty()).collect();
+        self.lost_heights = subtract_range(&self.lost_heights, checked);
+        self.lost_heights.extend_from_slice(lost);
     }
 
     pub fn is_lost(&self, master_height: u64) -> bool {
@@ -128,6 +122,25 @@ impl Status {
     pub fn get_lost_end_height(&self) -> u64 {
         let ranges = self.lost_heights.iter();
         ranges.map(|range| range.end).max().unwrap_or(0)
+    }
+}
+
+/// The non-empty parts of `ranges` outside `removed`.
+pub(super) fn subtract_range(ranges: &[Range<u64>], removed: &Range<u64>) -> Vec<Range<u64>> {
+    let parts = ranges.iter().flat_map(|range| {
+        [
+            range.start..range.end.min(removed.start),
+            range.start.max(removed.end)..range.end,
+        ]
+    });
+    parts.filter(|range| !range.is_empty()).collect()
+}
+
+/// Appends `range` to the ascending `ranges`, merged with the last one if they overlap or adjoin.
+pub(super) fn push_range(ranges: &mut Vec<Range<u64>>, range: Range<u64>) {
+    match ranges.last_mut() {
+        Some(last) if last.end >= range.start => last.end = range.end,
+        _ => ranges.push(range),
     }
 }
 

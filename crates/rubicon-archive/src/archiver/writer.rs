@@ -108,6 +108,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             }
         };
         reader.write_epoch_starts(progress.master_height).await?;
+        (archiver.create_migration_gaps(progress.master_height == 0)).await?;
         let mut state = None;
         if progress.master_height == 0 {
             state = Some(Arc::new(MasterState::genesis(reader.genesis())));
@@ -372,9 +373,16 @@ async fn fetch_blocks<A: Application>(
         .iter()
         .filter(|(.., bytes)| bytes.is_none())
         .count();
-    let lost_count = master_block.summary.height - height + lost_shard_count as u64;
-    // Protocol version 1 pruned without an archive, so its losses are no fault.
-    if lost_count > 0 && !history.is_v1_height(master_block.summary.height) {
+    let end_height = master_block.summary.height;
+    let lost_count = end_height - height + lost_shard_count as u64;
+    let v1_heights = height..end_height.min(history.get_v1_end_height()).max(height);
+    if !v1_heights.is_empty() {
+        tracing::warn!(master_heights = ?v1_heights, "no replica that answers has these blocks of release 0.3.0; the archive skips them");
+    }
+    // Only a scrubber can tell whether a block of protocol version 1 has a trace, or was ever archived.
+    let has_loss = lost_count > 0;
+    let lost_count = lost_count - (v1_heights.end - height);
+    if lost_count > 0 && !history.is_v1_height(end_height) {
         metrics::counter!("rubicon_archiver_lost_blocks_total").increment(lost_count);
         tracing::error!(
             master_height = height,
@@ -385,6 +393,6 @@ async fn fetch_blocks<A: Application>(
     FetchedBlocks {
         master_block,
         shard_blocks,
-        has_loss: lost_count > 0,
+        has_loss,
     }
 }

@@ -50,8 +50,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a failing replica keeps data that all others lack from counting as lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(600);
-/// The same for epoch 0, in which replicas pruned without an archive.
-const V1_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for a block whose history the archive has as an imported trace.
+const TRACED_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads and verifies final blocks, retrying until it has them. Cloning is cheap.
 #[derive(Clone)]
@@ -85,7 +85,8 @@ struct HistorySources<A> {
 struct Search<'a> {
     request: HistoryRequest,
     is_archived: &'a AtomicBool,
-    is_v1: bool,
+    /// That of the requested shard block.
+    header: Option<&'a Header>,
 }
 
 impl<A: Application> History<A> {
@@ -322,11 +323,11 @@ impl<A: Application> History<A> {
         Search {
             request: HistoryRequest::MasterBlocks { height },
             is_archived: &self.0.is_master_archived,
-            is_v1: self.is_v1_height(height),
+            header: None,
         }
     }
 
-    fn create_shard_search(&self, header: &Header) -> Search<'_> {
+    fn create_shard_search<'a>(&'a self, header: &'a Header) -> Search<'a> {
         Search {
             request: HistoryRequest::Block {
                 shard: header.shard,
@@ -334,7 +335,7 @@ impl<A: Application> History<A> {
                 hash: header.hash(),
             },
             is_archived: &self.0.is_shard_archived[header.shard.index()],
-            is_v1: header.epoch == IMPORT_EPOCH,
+            header: Some(header),
         }
     }
 
@@ -433,13 +434,15 @@ impl<A: Application> History<A> {
             tracing::warn!(request = ?search.request, ?timeout, "no replica has sent the block within the timeout");
             *self.0.block_timeout.lock() = MAX_REQUEST_TIMEOUT.min(2 * timeout);
         }
-        let timeout = if search.is_v1 {
-            V1_LOSS_TIMEOUT
-        } else {
-            LOSS_TIMEOUT
-        };
+        let mut is_lost = peers.is_lost(replicas, &lacking, LOSS_TIMEOUT);
+        if !is_lost
+            && let Some(header) = search.header
+            && peers.is_lost(replicas, &lacking, TRACED_BLOCK_TIMEOUT)
+        {
+            is_lost = matches!(self.reader().read_trace_entry(header).await, Ok(Some(_)));
+        }
         match () {
-            () if peers.is_lost(replicas, &lacking, timeout) => Round::Lost {
+            () if is_lost => Round::Lost {
                 next_height: lowest_height,
             },
             () if !lacking.is_empty() => Round::Pruned {
