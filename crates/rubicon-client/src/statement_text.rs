@@ -133,9 +133,10 @@ pub fn escape_reference(reference: &str) -> String {
     }
 }
 
-/// In many locales a spreadsheet splits a line at semicolons, also between this file's quotes.
-fn has_formula_after_semicolon(reference: &str) -> bool {
-    (reference.split(';').skip(1)).any(|cell| {
+/// Whether `reference` must not be written to a CSV file. A spreadsheet that splits cells at semicolons
+/// or tabs ignores the file's quotes, so it also starts a row at a line break between them.
+pub fn has_formula_after_separator(reference: &str) -> bool {
+    (reference.split([';', '\t', '\r', '\n']).skip(1)).any(|cell| {
         cell.trim_start_matches([' ', '"'])
             .starts_with(['=', '+', '-', '@'])
     })
@@ -147,7 +148,7 @@ fn format_csv_record(entry: &EntryJson) -> [String; 15] {
         .iter()
         .map(|transfer| format!("{}:{}", transfer.to, transfer.amount));
     let (reference, reference_hex) = match entry.reference.as_deref() {
-        Some(text) if has_formula_after_semicolon(text) => (None, Some(hex::encode(text))),
+        Some(text) if has_formula_after_separator(text) => (None, Some(hex::encode(text))),
         text => (text.map(escape_reference), entry.reference_hex.clone()),
     };
     [
@@ -196,6 +197,7 @@ mod tests {
             format_csv_record(&(&entry).into())[9..11].to_vec()
         };
         assert_eq!(format_cells("a;=1"), ["", "613b3d31"]);
+        assert_eq!(format_cells("a\n=1"), ["", "610a3d31"]);
         assert_eq!(format_cells("a; b-1"), ["a; b-1", ""]);
     }
 

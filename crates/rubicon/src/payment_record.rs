@@ -236,7 +236,7 @@ impl PaymentRecord {
     }
 }
 
-/// Every payment of every unreported record of `chain_id`, in order of expiry.
+/// Every payment of every unreported record of `chain_id`, in the order in which commands last used the records.
 pub fn list_stored_payments(
     directory: &StateDirectory,
     chain_id: &Hash,
@@ -253,9 +253,16 @@ pub fn list_stored_payments(
         }
         let state =
             JournalState::read(&path, None, &[]).with_context(|| path.display().to_string())?;
-        payments.extend(state.payments);
+        let modified_at = path.metadata()?.modified()?;
+        payments.extend(
+            state
+                .payments
+                .into_iter()
+                .map(|stored| (modified_at, stored)),
+        );
     }
-    payments.retain(|stored| stored.payment.chain_id == *chain_id);
-    payments.sort_by_key(|stored| stored.payment.expires_at_ms);
-    Ok(payments)
+    payments.retain(|(_, stored)| stored.payment.chain_id == *chain_id);
+    // An expiry depends on the command's timeout, and is partly random.
+    payments.sort_by_key(|(modified_at, stored)| (*modified_at, stored.payment.expires_at_ms));
+    Ok(payments.into_iter().map(|(_, stored)| stored).collect())
 }

@@ -36,6 +36,9 @@ fn records_survive_faults_and_identify_their_payments() {
             scope.spawn(move || check(devnet, directory));
         }
     });
+    // These reuse accounts.
+    check_newest_payment_is_listed_first(devnet, directory);
+    check_results_file_has_no_formula(devnet, directory);
 }
 
 fn write_batch(directory: &Path, name: &str, recipient_index: u64, amount: u64) {
@@ -213,4 +216,25 @@ fn check_only_a_begun_batch_may_be_ambiguous(devnet: &Devnet, directory: &Path) 
     assert_eq!(devnet.get_balance(&create_address(8)), "1500");
     devnet.run_client(&format!("{pay} begun.results.csv {from} --repeat"));
     assert_eq!(devnet.get_balance(&create_address(8)), "3000");
+}
+
+fn check_newest_payment_is_listed_first(devnet: &Devnet, directory: &Path) {
+    let (recipient, flags) = (create_address(20), "--state-dir state-20 --json");
+    let pay = format!("pay --from chain/accounts/2.key --to {recipient} --amount 7 {flags}");
+    devnet.run_client(&format!("{pay} --idempotency-key older --timeout-s 600"));
+    devnet.run_client(&format!("{pay} --idempotency-key newer"));
+    let mut command = create_client_command(devnet, directory, &format!("sent --limit 1 {flags}"));
+    let output = command.output().unwrap();
+    let listing = parse_json(&String::from_utf8_lossy(&output.stdout));
+    assert_eq!(listing[0]["idempotency_key"], "newer");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--limit 2 lists all"));
+}
+
+fn check_results_file_has_no_formula(devnet: &Devnet, directory: &Path) {
+    let recipient = create_address(21);
+    let text = format!("to,amount (smallest units),reference\n{recipient},5,\"a;=1+1\"\n");
+    fs::write(directory.join("formula.csv"), text).unwrap();
+    devnet.run_client("pay --from chain/accounts/3.key --batch formula.csv");
+    let results = fs::read_to_string(directory.join("formula.results.csv")).unwrap();
+    assert!(results.contains(",5,,settled,"), "{results}");
 }

@@ -28,6 +28,8 @@ use crate::{
 
 /// The responses that wait for a lane's prover.
 const MAX_QUEUED_RESPONSES: usize = 4;
+/// [`ResultReceiver::recv`] adds no further batch to this many results.
+const MAX_MERGED_RESULTS: usize = 1024;
 /// What an unanswered payment or an unread result occupies besides the payment's encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
@@ -223,7 +225,14 @@ impl ResultReceiver {
     /// without evidence becomes a refusal with `UNAVAILABLE`. Returns `None` once the sender was dropped and all have
     /// been returned. Cancel-safe.
     pub async fn recv(&mut self) -> Option<Vec<PaymentResult>> {
-        Some(self.recv_with_evidence().await?.results)
+        let mut results = self.recv_with_evidence().await?.results;
+        // Looked-up results arrive singly, and a caller may sync a file after each call.
+        while results.len() < MAX_MERGED_RESULTS
+            && let Ok((response, ..)) = self.results.try_recv()
+        {
+            results.extend(response.results);
+        }
+        Some(results)
     }
 
     /// Like [`recv`](Self::recv), with the evidence of the results that did not wait for credits.
@@ -258,5 +267,27 @@ impl Capacity {
                 .as_mut()
                 .and_then(|held| held.split(byte_count.min(held.num_permits()))),
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn waiting_results_are_received_together() {
+        let (sender, results) = mpsc::unbounded_channel();
+        let capacity = Arc::new(Semaphore::new(0));
+        let mut receiver = ResultReceiver { results, capacity };
+        for _ in 0..MAX_MERGED_RESULTS + 3 {
+            let response = SubmitResponse {
+                results: vec![PaymentResult::default()],
+                evidence: Bytes::new(),
+            };
+            sender.send((response, Capacity::default(), None)).unwrap();
+        }
+        for expected in [MAX_MERGED_RESULTS, 3] {
+            assert_eq!(receiver.recv().await.unwrap().len(), expected);
+        }
     }
 }

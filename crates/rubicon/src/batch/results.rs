@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use rubicon_client::statement_text::escape_reference;
+use rubicon_client::statement_text::{escape_reference, has_formula_after_separator};
 use rubicon_deploy::files::write_atomically;
 
 use super::payments::RowPayments;
@@ -54,7 +54,8 @@ pub fn write_results(path: &Path, payments: &RowPayments, state: &JournalState) 
                     (attempt.status.to_name(), Some(payment.id().to_string()))
                 }
             };
-            let reference = escape_reference(&row.reference);
+            let reference = (!has_formula_after_separator(&row.reference))
+                .then(|| escape_reference(&row.reference));
             writer.serialize((row.number, row.recipient, row.amount, reference, status, id))?;
         }
         let contents = writer.into_inner()?;

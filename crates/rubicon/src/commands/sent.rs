@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use crate::{
     client_arguments::ApiArguments,
-    output::{OutputArguments, format_table, format_time},
+    output::{OutputArguments, format_table, format_time, print_warning},
     payment_record::{StoredPayment, list_stored_payments},
     state_directory::StateDirectory,
 };
@@ -47,12 +47,12 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let get_key =
             |stored: &StoredPayment| (stored.payment.from, stored.idempotency_key.clone());
         let mut seen_keys = HashSet::new();
-        let keys = stored_payments
+        let mut keys = stored_payments
             .iter()
             .rev()
             .map(get_key)
             .filter(|key| seen_keys.insert(key.clone()));
-        for key in keys.take(arguments.limit) {
+        for key in keys.by_ref().take(arguments.limit) {
             let mut attempts = Vec::new();
             for stored in stored_payments
                 .iter()
@@ -71,6 +71,13 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
                     report.result.is_debited.is_none(),
                 )
             }));
+        }
+        let omitted_count = keys.count();
+        if omitted_count > 0 {
+            print_warning(format_args!(
+                "{omitted_count} older payments are not listed; --limit {} lists all",
+                arguments.limit + omitted_count
+            ));
         }
         let currency = client.fetch_config().await?.money.currency;
         let header = ["ID", "STATUS", "EXPIRES", "IDEMPOTENCY_KEY", "TRANSFERS"];
