@@ -14,3 +14,6 @@ beyond 64 blocks, in place of a snapshot; an existing test caught that.
 **Open.** In the simulation at 450 ms, the shards are synced 2.0 s after the start. The master chain then takes over 3 s more for the returning validator's query and two changes of the leader.
 
 **Test.** `verifier_that_lacks_55_blocks_catches_up_within_20_round_trips`.
+
+**Slow links (open).** Under load, a needed verifier that had missed 27 s resumed its shard after 20 s behind a link of 5 times its steady traffic. At 3 times, it received 35 MB in 120 s and did not.
+`needed_verifier_catches_up_over_a_slow_link` is expected to fail.

@@ -26,3 +26,9 @@
 
 So nearly three times the capacity costs nothing, and nearly ten times costs about a sixth. Every audit was clean. The likely cause, from an [earlier profile](one-machine-targets.md#profiles), is that
 each refused payment must still be read and answered, on the same cores. Not reading it would hide the refusal and its `retry_after_ms` from the client. Nothing was changed. The simulation charges no time for that work, so it has no test.
+It settles 600, 605 and 606 payments/s at 2, 9 and 20 times its capacity.
+
+## Returning validators (open)
+
+The real run was at 107% of the rate that holds. In the simulation, two validators of seven returned after 12 s, with their disks or empty ones. At 85% of the capacity the debits' p99 stayed
+at 748 ms, and at 95% it rose from 1,769 to at most 1,882 ms. So that has no test either.

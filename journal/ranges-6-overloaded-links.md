@@ -16,4 +16,5 @@ For 100 blocks, the limit then doubles only with timely certificates. Carrying t
 
 **Open.** The case now gives 800 to 1,150 payments/s in place of none, where its link carries 3,500, and so still fails. Each owner loses a term before it starts slowly, and the
 abandoned batches stay in its send queue for up to 10 s. The smallest window, 270 payments by default, can itself exceed a link:
-`load_above_the_rate_of_the_owners_links_keeps_the_throughput` is expected to fail. When the passing test's load lasted over 45 s, blocks became empty again; the cause was not found.
+`load_above_the_rate_of_the_owners_links_keeps_the_throughput` is expected to fail. When the passing test's load lasted over 45 s, blocks became empty again; the cause was not found
+(`long_load_above_the_rate_of_the_owners_links_never_stops_the_payments` is expected to fail). The same load against a block limit in place of the link kept its rate for 100 s.

@@ -1,6 +1,6 @@
 //! The validators run on in an epoch that another branch has ended.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use rubicon_consensus::{Witness, append_epoch_starts};
@@ -122,6 +122,37 @@ fn collator_that_knows_a_later_epoch_halts_the_fork() {
     }
 }
 
+/// Starts a member that joined on the branch of `verifier`. It dials validator 0, and serves its starts.
+fn start_joined_member(cluster: &Cluster, verifier: &FinalityVerifier) {
+    let network = (cluster.fabric).start_node(&cluster.runtime, NodeId::FIRST_JOINED);
+    let (mut requests, response) = (
+        network.serve(Channel::Epoch),
+        encode(&verifier.list_epoch_starts()),
+    );
+    cluster.runtime.spawn("joined_server", async move {
+        while let Some((_, _, responder)) = requests.recv().await {
+            responder.respond(response.clone().into());
+        }
+    });
+    let runtime = cluster.runtime.clone();
+    cluster.runtime.spawn("joined_dialer", async move {
+        loop {
+            network.send(NodeId(0), Channel::Epoch, Default::default());
+            runtime.sleep(Duration::from_millis(100)).await;
+        }
+    });
+}
+
+#[test]
+fn joined_member_halts_a_stalled_fork() {
+    simulate(1, |context| async move {
+        let (mut cluster, verifier, _) = create_fork(context, StartReason::Reconfiguration).await;
+        (2..4).for_each(|validator| cluster.crash_node(validator));
+        start_joined_member(&cluster, &verifier);
+        check_halt(&mut cluster, 2).await;
+    });
+}
+
 /// Like [`create_fork`], after the running branch has started the same epoch from a later parent.
 async fn create_fork_with_two_starts(
     context: SimulatedContext,
@@ -202,6 +233,23 @@ mod known_issues {
                 cluster.get_chain(0).get_fork_evidence().is_some(),
                 "a fork whose other start only a collator knows runs on"
             );
+        });
+    }
+
+    /// operations-7: a validator accepts a dialer that it does not know only while its chain is stalled.
+    #[test]
+    #[should_panic(expected = "a fork that only a joined member knows runs on")]
+    fn joined_member_halts_a_running_fork() {
+        simulate(1, |context| async move {
+            let (mut cluster, verifier, _) =
+                create_fork(context, StartReason::Reconfiguration).await;
+            start_joined_member(&cluster, &verifier);
+            cluster.sleep_ms(30_000).await;
+            assert!(
+                cluster.get_chain(0).get_fork_evidence().is_some(),
+                "a fork that only a joined member knows runs on"
+            );
+            check_halt(&mut cluster, 6).await;
         });
     }
 }

@@ -73,7 +73,7 @@ impl Providers {
     }
 }
 
-fn decode_snapshot_header(payload: &[u8]) -> Option<Header> {
+pub(crate) fn decode_snapshot_header(payload: &[u8]) -> Option<Header> {
     let chunk = decode::<Option<SnapshotChunk>>(payload).ok()??;
     let reader = &mut ByteReader::new(chunk.bytes.get(size_of::<u64>()..)?);
     Some(Header::read_prefix(reader, "snapshot").ok()?.0)

@@ -26,7 +26,7 @@ async fn catch_up_within(cluster: &Cluster, id: NodeId, bytes_per_s: u64, timeou
 }
 
 /// About 300 kB/s.
-fn create_heavy_traffic() -> Traffic {
+pub(crate) fn create_heavy_traffic() -> Traffic {
     let create_address =
         |index: u64| rubicon_ledger::find_public_key(Address(Hash::of(&index.to_le_bytes()).0));
     Traffic {
@@ -157,33 +157,41 @@ fn distant_verifier_that_gains_a_shard_keeps_up_with_its_payments() {
     });
 }
 
+pub(crate) fn set_owner_link_rate(cluster: &Cluster, bytes_per_s: Option<u64>) {
+    for id in cluster.chain.list_collators(SOURCE) {
+        cluster.fabric.set_uplink_rate(id, bytes_per_s);
+    }
+}
+
+/// The payments in the final blocks of [`SOURCE`].
+pub(crate) fn count_payments(cluster: &Cluster) -> u32 {
+    let blocks = cluster.history.list_blocks(SOURCE);
+    (blocks.iter().map(|entry| entry.block.header.external_count)).sum()
+}
+
+/// The smallest window then has 27 payments.
+pub(crate) fn create_small_window_parameters() -> ChainParameters {
+    let mut parameters = ChainParameters::default();
+    parameters.limits.max_block_work = 1_000_000;
+    parameters.limits.max_external_work = 500_000;
+    parameters
+}
+
 /// Offers far more than the collators' links carry.
 pub(crate) fn overload_links(parameters: ChainParameters) {
     run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
-        let set_rate = |bytes_per_s| {
-            for id in cluster.chain.list_collators(SOURCE) {
-                cluster.fabric.set_uplink_rate(id, bytes_per_s);
-            }
-        };
-        let count_payments = || -> u32 {
-            let blocks = cluster.history.list_blocks(SOURCE);
-            blocks
-                .iter()
-                .map(|entry| entry.block.header.external_count)
-                .sum()
-        };
         let measure_payments = async |payments_per_s| {
             cluster.set_traffic(Traffic {
                 payments_per_s,
                 ..Traffic::default()
             });
             cluster.sleep_ms(10_000).await;
-            let first_count = count_payments();
+            let first_count = count_payments(cluster);
             cluster.sleep_ms(15_000).await;
-            count_payments() - first_count
+            count_payments(cluster) - first_count
         };
-        set_rate(Some(100_000));
+        set_owner_link_rate(cluster, Some(100_000));
         let normal_count = measure_payments(60).await;
         assert!(normal_count > 350, "{normal_count}");
         let count = measure_payments(1_500).await;
@@ -191,18 +199,12 @@ pub(crate) fn overload_links(parameters: ChainParameters) {
             2 * count >= normal_count,
             "an overload of the owners' links lowers the throughput from {normal_count} to {count}"
         );
-        set_rate(None);
+        set_owner_link_rate(cluster, None);
         cluster.stop_traffic();
     });
 }
 
 #[test]
 fn throughput_returns_under_a_load_above_the_rate_of_the_owners_links() {
-    let mut parameters = ChainParameters::default();
-    // The smallest window then has 27 payments.
-    (
-        parameters.limits.max_block_work,
-        parameters.limits.max_external_work,
-    ) = (1_000_000, 500_000);
-    overload_links(parameters);
+    overload_links(create_small_window_parameters());
 }

@@ -1,6 +1,7 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
 mod false_floor;
+mod known_issues;
 mod members;
 mod needed_data;
 mod objects;

@@ -1,11 +1,13 @@
 //! Distant peers and slow disks.
 
-use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
 use super::shard_resumes_within;
 use crate::{
     SOURCE,
+    downloads::decode_snapshot_header,
+    slow_links::create_heavy_traffic,
     slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
 };
@@ -48,6 +50,32 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
     }
 }
 
+/// history-3: while the load continues, a verifier fills its link without catching up.
+#[test]
+#[should_panic(expected = "behind a slow link, a needed verifier stalls its shard for over")]
+fn needed_verifier_catches_up_over_a_slow_link() {
+    const DOWN_MS: u64 = 27_000;
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, create_heavy_traffic()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let first_bytes = cluster.fabric.get_received_bytes(verifiers[0]);
+        cluster.sleep_ms(3_000).await;
+        // Three times the steady traffic, so the missed blocks need half of `DOWN_MS` beside it.
+        let bytes_per_s = cluster.fabric.get_received_bytes(verifiers[0]) - first_bytes;
+        cluster.kill_node(verifiers[0]);
+        cluster.sleep_ms(DOWN_MS).await;
+        cluster.kill_node(verifiers[1]);
+        (cluster.fabric).set_downlink_rate(verifiers[0], Some(bytes_per_s));
+        cluster.start_node(verifiers[0]);
+        let timeout_ms = DOWN_MS + 5_000;
+        assert!(
+            shard_resumes_within(cluster, timeout_ms).await,
+            "behind a slow link, a needed verifier stalls its shard for over {timeout_ms} ms"
+        );
+        cluster.fabric.set_downlink_rate(verifiers[0], None);
+    });
+}
+
 /// checks-1: syncs that are slower than a tick also delay each restart.
 #[test]
 #[should_panic(expected = "with syncs of up to 700 ms, blocks resume after")]
@@ -74,7 +102,7 @@ fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds(
         cluster.kill_node(verifiers[0]);
         cluster.wait_for_blocks(50, 60_000).await;
         let silent = [cluster.chain.list_collators(SOURCE)[1], verifiers[1]];
-        cluster.start_fault(&silent, rubicon_simulation::Fault::Pause, 20_000);
+        cluster.start_fault(&silent, Fault::Pause, 20_000);
         cluster.start_node(verifiers[0]);
         let delay_ms = crate::slow_restarts::measure_resumption(cluster).await;
         assert!(
@@ -82,6 +110,36 @@ fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds(
             "with two silent providers, a verifier that needs snapshots stalls its shards for {delay_ms} ms"
         );
     });
+}
+
+/// checks-2: the request for a snapshot's chunk is repeated only after its timeout of 5 s.
+#[test]
+#[should_panic(expected = "with lost_count 1, a snapshot download stalls the shards")]
+fn needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds() {
+    for lost_count in [0, 1] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(2, 10_000).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.kill_node(verifiers[0]);
+            // It then needs snapshots.
+            cluster.wait_for_blocks(70, 60_000).await;
+            let (returning, mut remaining_count) = (verifiers[0], lost_count);
+            cluster.set_filter(move |delivery| {
+                let is_lost = remaining_count > 0
+                    && delivery.recipient == returning
+                    && decode_snapshot_header(&delivery.payload).is_some();
+                remaining_count -= u32::from(is_lost);
+                (!is_lost).then_some(delivery.payload)
+            });
+            cluster.kill_node(verifiers[1]);
+            cluster.start_node(returning);
+            let delay_ms = crate::slow_restarts::measure_resumption(cluster).await;
+            assert!(
+                delay_ms <= 5_000,
+                "with lost_count {lost_count}, a snapshot download stalls the shards for {delay_ms} ms"
+            );
+        });
+    }
 }
 
 /// storage-5: the leader keeps the votes for only the last four attempts of a shard.

@@ -1,9 +1,12 @@
 //! Loads within the capacity that are refused or delayed.
 
-use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
-use crate::capacity::{Load, create_parameters, run_load};
+use crate::{
+    capacity::{Load, create_parameters, run_load},
+    slow_links::{count_payments, create_small_window_parameters, set_owner_link_rate},
+};
 
 /// known-16: unrelated payments wait behind a flood in their connection's queue. The bound is that
 /// of `flood_into_one_shard_is_shed_and_spares_other_payments`.
@@ -51,4 +54,33 @@ fn long_flood_into_one_shard_gets_no_other_payment_refused() {
 #[should_panic(expected = "an overload of the owners' links lowers the throughput")]
 fn load_above_the_rate_of_the_owners_links_keeps_the_throughput() {
     crate::slow_links::overload_links(ChainParameters::default());
+}
+
+/// ranges-6: a shard whose payments have resumed on an overloaded link stops again.
+#[test]
+#[should_panic(expected = "a long overload of the owners' links stops the payments again")]
+fn long_load_above_the_rate_of_the_owners_links_never_stops_the_payments() {
+    run_scenario(1, create_small_window_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        set_owner_link_rate(cluster, Some(100_000));
+        for (payments_per_s, duration_ms) in [(60, 25_000), (1_500, 30_000)] {
+            cluster.set_traffic(Traffic {
+                payments_per_s,
+                ..Traffic::default()
+            });
+            cluster.sleep_ms(duration_ms).await;
+        }
+        // The link carries about 750 payments in 5 s.
+        for elapsed_s in (35..=150).step_by(5) {
+            let first_count = count_payments(cluster);
+            cluster.sleep_ms(5_000).await;
+            let count = count_payments(cluster) - first_count;
+            assert!(
+                count >= 25,
+                "a long overload of the owners' links stops the payments again: {count} in the 5 s until {elapsed_s} s"
+            );
+        }
+        set_owner_link_rate(cluster, None);
+        cluster.stop_traffic();
+    });
 }
