@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 /// Version 1 lacks `notes_hash` and `started_at_ms`. Version 2 lacks epochs, maximum fees, and the
 /// signers of each signing.
 pub const FORMAT_VERSION: u32 = 3;
+/// The version of a batch's journal from its first signing with a nonce. Release 0.5.0 would ignore
+/// that field, and pay the rows under ids that the journal lacks.
+pub const NONCE_FORMAT_VERSION: u32 = 4;
 
 /// The batch that a journal belongs to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

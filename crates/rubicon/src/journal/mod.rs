@@ -14,8 +14,8 @@ use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{get_unix_time_ms, proto::PaymentStatus};
 use rubicon_types::{Address, Hash};
 
-use self::entry::Entry;
 pub use self::entry::{BatchIdentity, FORMAT_VERSION, RecoveryEpoch, StoredPayment, Terms};
+use self::entry::{Entry, NONCE_FORMAT_VERSION};
 use crate::json_log::JsonLog;
 
 /// One payment of a row.
@@ -91,7 +91,7 @@ impl Journal {
         }
         let mut journal = Self { log, state };
         if !journal.state.signings.is_empty() {
-            journal.write_header(journal.state.started_at_ms)?;
+            journal.write_header(FORMAT_VERSION, journal.state.started_at_ms)?;
         }
         Ok(journal)
     }
@@ -103,7 +103,9 @@ impl Journal {
     /// Durably assigns a sequence number to each row index of `rows`. Call it before sending.
     pub fn record_signing(&mut self, terms: Terms, rows: Vec<(usize, u64)>) -> Result<()> {
         // Until something is signed, the file has no header, and the batch may still be edited.
-        self.write_header(Some(get_unix_time_ms()))?;
+        let started_at_ms = self.state.started_at_ms.unwrap_or_else(get_unix_time_ms);
+        let format_version = terms.nonce.map_or(FORMAT_VERSION, |_| NONCE_FORMAT_VERSION);
+        self.write_header(format_version, Some(started_at_ms))?;
         self.append_entry(Entry::Signing { terms, rows })
     }
 
@@ -132,11 +134,11 @@ impl Journal {
             .try_for_each(|epoch| self.append_entry(Entry::Recovered(epoch)))
     }
 
-    fn write_header(&mut self, started_at_ms: Option<u64>) -> Result<()> {
+    fn write_header(&mut self, format_version: u32, started_at_ms: Option<u64>) -> Result<()> {
         match self.state.identity {
-            Some(identity) if self.state.format_version < FORMAT_VERSION => {
+            Some(identity) if self.state.format_version < format_version => {
                 self.append_entry(Entry::Batch {
-                    format_version: FORMAT_VERSION,
+                    format_version,
                     identity,
                     started_at_ms,
                     original_signers: self.state.original_signers.clone(),
@@ -385,8 +387,8 @@ impl JournalState {
 
     fn set_format_version(&mut self, format_version: u32) -> Result<()> {
         ensure!(
-            (1..=FORMAT_VERSION).contains(&format_version),
-            "format_version is {format_version}; expected 1 to {FORMAT_VERSION}"
+            (1..=NONCE_FORMAT_VERSION).contains(&format_version),
+            "format_version is {format_version}; expected 1 to {NONCE_FORMAT_VERSION}"
         );
         self.format_version = format_version;
         Ok(())

@@ -188,3 +188,24 @@ fn recovery_with_a_lower_number_counts_unless_it_precedes_the_recorded_one() {
     assert_eq!(count_settled(), 0);
     journal.record_recoveries(&recoveries).unwrap_err();
 }
+
+#[test]
+fn first_nonce_raises_the_format_version_beyond_that_of_release_0_5_0() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("journal");
+    let mut start_time = None;
+    for (nonce, expected_version) in [(None, 3), (Some(7), 4), (None, 4)] {
+        let terms = Terms {
+            expires_at_ms: 9000,
+            max_fee: Some(1),
+            nonce,
+            signers: Vec::new(),
+        };
+        let mut journal = Journal::open(&path, Some(IDENTITY), &[]).unwrap();
+        journal.record_signing(terms, vec![(0, 40)]).unwrap();
+        let state = JournalState::read(&path, Some(IDENTITY), &[]).unwrap();
+        assert_eq!(state.format_version, expected_version);
+        let started_at_ms = state.started_at_ms.unwrap();
+        assert_eq!(*start_time.get_or_insert(started_at_ms), started_at_ms);
+    }
+}
