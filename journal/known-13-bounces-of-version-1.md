@@ -14,7 +14,31 @@
 every block of its lifetime, up to 144,000. One status call may not cost that (P10). An indexer knows the answer, but `superseded` invites a second payment, so it must not rest on one server's word (P8).
 The sender's statement shows it. We wrote no code for this.
 
-An account whose owner signed the sequence number 2^64 - 2 in version 1 still cannot pay. Restarting its counter would let a payment run that has been answered as `superseded`.
-Letting it pay with the counter of key changes needs a new payment format in every client, and was not tried.
-
 **Tests.** `bounced_payment_of_version_1_is_not_settled`, and the payment `in_flight_bounce` in `crates/rubicon/tests/migration.rs`, which used to require `settled`.
+
+## An account at the last sequence number
+
+**How it showed.** An account whose owner signed the sequence number 2^64 - 2 in version 1 could never pay again.
+
+**Cause.** Version 1 did not limit a jump with `allow_gaps`, and no payment can have the number 2^64 - 1.
+
+**Fix.** From version 4, such an account uses its key sequence for every action. That counter already has its own sequence owner in leaves, queues, proofs and the index, so a payment
+with it runs once, and decides nothing about a payment of the ordinary counter. Any other account gets `unauthorized`, which collators refuse at admission, and only a key change may underpay its fee.
+
+**Rejected.** Restarting the ordinary counter would let a payment run that has been answered as `superseded`.
+
+**Wrong guess.** The first version passed the executor's tests, and stalled the shard on real processes: a compact row dropped the flag, so verifiers found an invalid signature.
+Such a payment now gets a plain row (`transfer_with_the_key_sequence_expands_to_the_same_bytes`).
+
+**Cost.** Such an account pays one payment at a time, not in batches, and its payments can delay its key change. Version 3 keeps the bug, since its blocks cannot contain such a payment.
+
+**Tests.** `account_that_version_1_left_at_the_last_sequence_can_pay`, which as an expected failure signed the number 2^64 - 1 itself, and `account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence`.
+
+## Fees of version 1 in the supply
+
+This is no loss and no wrong answer, and we changed no code. Version 1 debited each fee and credited it to nobody, as its rules said, so no account is owed one. The supply is defined as
+`genesis_supply + minted - burned`, which equals the balances, the amounts in flight and the uncollected fees, and those fees are uncollected.
+
+No rule can pay them out or subtract them verifiably. A block is a function of its parent's state, its queue and its inputs. A shard's fees are its genesis supply plus what it received, minus what it sent and
+what it holds, and version 1 kept neither flow in any state or header. Two histories that differ in which shard paid a fee can end in equal states, so no function of that state gives the shard's total.
+Only a number that the operators take from a complete export could. That would be a new kind of revision, which no validator without the old blocks could check.

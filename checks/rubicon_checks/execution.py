@@ -67,12 +67,15 @@ def get_free_outcome(config: Json, block: Json, account: Account, payment: Json)
     gap = payment["sequence"] - account.get_next_sequence(payment)
     key_set = account.key_set or {"threshold": 1, "keys": [payment["from"]]}
     signers = set(get_signatures(payment))
+    may_use_key_sequence = "set_keys" in payment or account.next_sequence == 2**64 - 1
     conditions = {
         "invalid": not is_version_1(block) and get_invalid_reason(payment),
         "expired": lifetime_ms < 0,
         "lifetime_too_long": lifetime_ms > config["max_payment_lifetime_ms"],
         "unknown_sender": not account.exists,
-        "unauthorized": len(signers) < key_set["threshold"] or signers - set(key_set["keys"]),
+        "unauthorized": len(signers) < key_set["threshold"]
+        or signers - set(key_set["keys"])
+        or (payment.get("uses_key_sequence") and not may_use_key_sequence),
         "stale_sequence": gap < 0,
         "sequence_gap": gap > 0 and not payment["allow_gaps"],
     }
@@ -96,7 +99,7 @@ def apply_payment(
         return Effect("fee_too_high"), []
     sequences = account.get_next_sequence(payment), payment["sequence"] + 1
     if payment.get("uses_key_sequence"):
-        if account.next_sequence > account.payment_sequence:
+        if "set_keys" in payment and account.next_sequence > account.payment_sequence:
             fee = min(fee, account.balance)
         account.next_key_sequence, account.payment_sequence = sequences[1], account.next_sequence
     else:

@@ -324,7 +324,7 @@ class Payment:
     max_fee: int | None = None
     """The highest total fee at which the payment may execute. It needs protocol version 3."""
     uses_key_sequence: bool = False
-    """With SetKeys, from version 3: whether `sequence` is the account's `next_key_sequence`."""
+    """Whether `sequence` is the account's `next_key_sequence`, as for SetKeys from version 3."""
     nonce: int | None = None
     """From version 4: a random number that keeps equal payments of different callers distinct."""
 
@@ -466,8 +466,10 @@ class _SequenceAllocator:
             if time.monotonic() >= deadline:
                 raise timeout_error
             state = self._state
-            has_version_3 = state.get("protocol_version", 2) >= 3
-            if uses_key_sequence := has_version_3 and isinstance(action, SetKeys):
+            version = state.get("protocol_version", 2)
+            has_version_3, has_version_4 = version >= 3, version >= 4 and version != V3_TEST_VERSION
+            is_exhausted = has_version_4 and state["next_sequence"] == 2**64 - 1
+            if uses_key_sequence := is_exhausted or (has_version_3 and isinstance(action, SetKeys)):
                 sequence, allow_gaps, order = state["next_key_sequence"], False, _SendOrder()
             else:
                 sequence = max(self._next_sequence, state["next_sequence"])
@@ -480,8 +482,7 @@ class _SequenceAllocator:
         if has_version_3 and max_fee is None:
             fee_count = len(action) if isinstance(action, Sequence) else 1
             max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
-        version = state.get("protocol_version", 2)
-        nonce = secrets.randbits(64) if version >= 4 and version != V3_TEST_VERSION else None
+        nonce = secrets.randbits(64) if has_version_4 else None
         # Before version 4, only this random part separates equal payments of two processes.
         expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
         payment = Payment(

@@ -240,6 +240,14 @@ def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
     assert rubicon_pay.Payment.from_body(first).nonce == int(first["nonce"])
 
 
+def test_account_without_sequence_numbers_pays_with_its_key_sequence(gateway: MockGateway) -> None:
+    counters = {"next_sequence": 2**64 - 1, "next_key_sequence": 3}
+    gateway.answer_read = lambda: (200, STATE | counters | {"protocol_version": 4})
+    body = gateway.create_client().prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)])
+    payment = rubicon_pay.Payment.from_body(body)
+    assert (payment.sequence, payment.uses_key_sequence, payment.allow_gaps) == (3, True, False)
+
+
 def test_fee_is_read_after_a_restarted_gateway_has_a_state(gateway: MockGateway) -> None:
     def answer_read() -> Response:
         if gateway.read_paths[-1] != "/v1/chain":

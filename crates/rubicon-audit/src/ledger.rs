@@ -313,7 +313,10 @@ impl Ledger {
         let Some(account) = self.accounts.get_mut(&payment.sender()) else {
             return Outcome::UnknownSender;
         };
-        if !is_authorized {
+        let is_key_change = payment.count_new_keys() > 0;
+        let may_use_counter =
+            !payment.uses_key_sequence() || is_key_change || account.next_sequence == u64::MAX;
+        if !is_authorized || !may_use_counter {
             return Outcome::Unauthorized;
         }
         let key_changes = (payment.uses_key_sequence()).then(|| {
@@ -337,7 +340,7 @@ impl Ledger {
         }
         self.charge.sequence_count = payment.sequence() - next_sequence + 1;
         if let Some([_, payment_sequence]) = key_changes {
-            if account.next_sequence != payment_sequence {
+            if is_key_change && account.next_sequence != payment_sequence {
                 fee = fee.min(account.balance.into());
             }
             let counters = [payment.sequence() + 1, account.next_sequence];

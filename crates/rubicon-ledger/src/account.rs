@@ -133,6 +133,13 @@ impl Account {
         self.get_key_changes().next_key_sequence
     }
 
+    /// Whether no ordinary sequence number is left, which a jump in protocol version 1 could cause.
+    /// Only such an account may use its key sequence for other actions than a key change.
+    #[inline]
+    pub fn has_exhausted_sequences(&self) -> bool {
+        self.next_sequence == u64::MAX
+    }
+
     /// The lowest unused number of the counter to which the sequence number of `payment` belongs.
     #[inline]
     pub fn get_next_sequence(&self, payment: &SignedPayment) -> u64 {
@@ -147,7 +154,9 @@ impl Account {
     /// so an empty account cannot send them without limit.
     #[inline]
     pub fn can_underpay_fee(&self, payment: &SignedPayment) -> bool {
-        payment.uses_key_sequence() && self.next_sequence > self.get_key_changes().payment_sequence
+        payment.uses_key_sequence()
+            && payment.count_new_keys() > 0
+            && self.next_sequence > self.get_key_changes().payment_sequence
     }
 
     fn get_key_changes(&self) -> KeyChanges {
@@ -155,9 +164,17 @@ impl Account {
             .map_or_else(KeyChanges::default, |extension| extension.key_changes)
     }
 
-    /// Whether the signers of `payment` may act for this account, which is its sender.
+    /// Whether the signers of `payment` may act for this account, which is its sender, with the
+    /// counter that it names.
     #[inline]
     pub fn authorizes_payment(&self, payment: &SignedPayment) -> bool {
+        // A leaked key could otherwise delay its replacement with payments.
+        if payment.uses_key_sequence()
+            && payment.count_new_keys() == 0
+            && !self.has_exhausted_sequences()
+        {
+            return false;
+        }
         match self.key_set() {
             None => !payment.has_signer_list() || payment.signers() == [payment.sender().0],
             Some(key_set) => key_set.accepts_signers(payment.signers()),

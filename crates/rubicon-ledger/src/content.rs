@@ -74,8 +74,9 @@ pub struct PaymentContent {
     /// Whether any sequence number from the sender's next upwards is accepted.
     pub allow_gaps: bool,
     /// Whether `sequence` is the sender's [`next_key_sequence`](crate::Account::next_key_sequence),
-    /// which no other payment uses. It requires [`Action::SetKeys`], no `allow_gaps`, and protocol
-    /// version 3.
+    /// which no other payment uses. It excludes `allow_gaps`. It requires [`Action::SetKeys`] and
+    /// protocol version 3, or an account with [no sequence numbers left](crate::Account::has_exhausted_sequences)
+    /// and version 4.
     pub uses_key_sequence: bool,
     /// The highest total fee at which the payment may execute. It requires protocol version 3.
     pub max_fee: Option<u64>,
@@ -250,9 +251,9 @@ pub(crate) fn validate_content<'a>(
     reader.read_bytes(reference_length)?;
     reader.read_bytes(count_optional_bytes(flags))?;
     let tag = check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)?;
-    if flags & USES_KEY_SEQUENCE != 0 && (tag != KEYS_TAG || flags & ALLOW_GAPS != 0) {
+    if flags & USES_KEY_SEQUENCE != 0 && flags & ALLOW_GAPS != 0 {
         return Err(DecodeError(
-            "uses_key_sequence requires the action set_keys, and excludes allow_gaps".to_owned(),
+            "uses_key_sequence excludes allow_gaps".to_owned(),
         ));
     }
     match tag {

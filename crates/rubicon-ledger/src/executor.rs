@@ -4,6 +4,7 @@
 //! |---|---|
 //! | 2 | [`Outcome::Invalid`]; a fee for a failed payment; fee pools; bounces from other than closed accounts |
 //! | 3 | `max_fee`; key changes with their own sequence numbers; a forwarding account keeps one fee |
+//! | 4 | `nonce`; bounces from addresses that are no curve points; payments with the key sequence |
 
 use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer};

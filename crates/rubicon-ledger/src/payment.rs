@@ -206,6 +206,7 @@ impl SignedPayment {
     pub fn is_supported_in(&self, protocol_version: u32) -> bool {
         let unsupported_flags = match rubicon_types::get_rules_version(protocol_version) {
             ..3 => HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
+            3 if self.count_new_keys() == 0 => USES_KEY_SEQUENCE | HAS_NONCE,
             3 => HAS_NONCE,
             _ => 0,
         };

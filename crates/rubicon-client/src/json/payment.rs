@@ -141,7 +141,7 @@ pub struct PaymentJson {
     /// Whether any sequence number from the sender's next upwards is accepted.
     #[serde(default)]
     pub allow_gaps: bool,
-    /// With `set_keys`: whether `sequence` is the account's `next_key_sequence`.
+    /// With `set_keys`, or once `next_sequence` is 2^64 - 1: whether `sequence` is the account's `next_key_sequence`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uses_key_sequence: bool,
     /// The highest total fee at which the payment may execute. Without it, any fee is charged.

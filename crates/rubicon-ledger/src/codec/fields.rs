@@ -26,10 +26,10 @@ const IS_MAX_FEE_CHANGED: u8 = 128;
 /// The bits of a row's flags that protocol version 3 added.
 pub(super) const MAX_FEE_FLAGS: u8 = HAS_MAX_FEE | IS_MAX_FEE_CHANGED;
 
-/// Whether [`FieldCodec`] restores `payment`: it writes no other action, and no signers.
+/// Whether [`FieldCodec`] restores `payment`: it writes no other action, no signers, and no `uses_key_sequence`.
 #[inline]
 pub(super) fn has_compact_fields(payment: &SignedPayment) -> bool {
-    payment.is_transfer() && !payment.has_signer_list()
+    payment.is_transfer() && !payment.has_signer_list() && !payment.uses_key_sequence()
 }
 
 /// The values from which the next row's deltas are taken.

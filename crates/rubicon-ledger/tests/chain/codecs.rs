@@ -98,6 +98,20 @@ fn batches_of_arbitrary_payments_expand_to_the_same_bytes() {
 }
 
 #[test]
+fn transfer_with_the_key_sequence_expands_to_the_same_bytes() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    let directory = &create_directory(&chain);
+    let payment = seal(&PaymentContent {
+        allow_gaps: false,
+        uses_key_sequence: true,
+        ..chain.create_content(0, create_transfers([(1, 5)]))
+    });
+    let expected = Some(payment.as_bytes().clone());
+    let batch = compress_batch(directory, &[payment]);
+    assert_eq!(expand_batch(directory, &batch, usize::MAX), expected);
+}
+
+#[test]
 fn nonce_adds_only_its_own_bytes_to_a_compact_batch() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
     let directory = &create_directory(&chain);

@@ -216,20 +216,83 @@ fn leaf_supersedes_only_payments_of_its_own_counter() {
 }
 
 #[test]
-fn key_sequence_excludes_gaps_and_other_actions() {
-    let content = create_key_change(&mut Chain::new(1, 1, EXECUTOR, &Limits::default()), 0);
-    for (allow_gaps, action) in [
-        (true, content.action.clone()),
-        (false, create_transfers([(1, 1)])),
-    ] {
-        let content = PaymentContent {
-            allow_gaps,
-            action,
-            ..content.clone()
-        };
-        let error = content
-            .seal(&Hash::ZERO, |_| Signature([0; 64]))
-            .unwrap_err();
-        assert!(error.0.starts_with("uses_key_sequence requires"), "{error}");
+fn key_sequence_excludes_gaps() {
+    let content = PaymentContent {
+        allow_gaps: true,
+        ..create_key_change(&mut Chain::new(1, 1, EXECUTOR, &Limits::default()), 0)
+    };
+    let error = content
+        .seal(&Hash::ZERO, |_| Signature([0; 64]))
+        .unwrap_err();
+    assert_eq!(error.0, "uses_key_sequence excludes allow_gaps");
+}
+
+/// A transfer of `amount` from account 0 to account 1, with the key sequence number `sequence`.
+fn create_key_sequence_transfer(chain: &mut Chain, sequence: u64, amount: u64) -> PaymentContent {
+    PaymentContent {
+        action: create_transfers([(1, amount)]),
+        ..create_key_change(chain, sequence)
     }
+}
+
+#[test]
+fn account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(3);
+    let content = create_key_sequence_transfer(&mut chain, 0, 5);
+    assert_eq!(
+        [2, 3, 4].map(|version| seal(&content).is_supported_in(version)),
+        [false, false, true]
+    );
+    chain.submit_content(&content);
+    assert_eq!(
+        chain.run_tick()[0].outcomes[..],
+        [u8::from(Outcome::Unauthorized)]
+    );
+    assert_eq!(chain.get_account(0), Some(&Account::new(OPENING_BALANCE)));
+}
+
+#[test]
+fn account_that_version_1_left_at_the_last_sequence_can_pay() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(rubicon_types::v1::EPOCH);
+    let skipped = chain.create_content(0, create_transfers([(1, 7)]));
+    let jump = PaymentContent {
+        sequence: u64::MAX - 1,
+        ..chain.create_content(0, create_transfers([(1, 5)]))
+    };
+    chain.submit_content(&jump);
+    assert_eq!(chain.run_tick()[0].outcomes[0], u8::from(Outcome::Executed));
+    chain.set_epoch(3);
+    let balance = chain.get_account(0).unwrap().balance;
+    let [first, rival, last] = [(0, 10), (0, 11), (1, balance - 10 - 2 * EXECUTOR.fee)]
+        .map(|(sequence, amount)| create_key_sequence_transfer(&mut chain, sequence, amount));
+    assert!(
+        !chain
+            .get_account(0)
+            .unwrap()
+            .can_underpay_fee(&seal(&first))
+    );
+    for content in [&first, &first, &rival, &skipped, &last] {
+        chain.submit_content(content);
+    }
+    let block = chain.run_tick().remove(0);
+    let (executed, stale) = (Outcome::Executed, Outcome::StaleSequence);
+    assert_eq!(
+        block.outcomes[..5],
+        [executed, stale, stale, stale, executed].map(u8::from),
+        "an account with next_sequence 2^64 - 1 cannot pay"
+    );
+    let verdicts = [&first, &rival, &skipped]
+        .map(|content| decide_payment(&block.get_outcome_leaf(0), &seal(content), 0));
+    assert_eq!(
+        verdicts,
+        [Some(Verdict::Executed), Some(Verdict::Superseded), None]
+    );
+    chain.drain();
+    assert_eq!(chain.get_account(0).unwrap().balance, 0);
+    assert_eq!(
+        chain.get_account(1).unwrap().balance,
+        OPENING_BALANCE + 5 + balance - 2 * EXECUTOR.fee
+    );
 }

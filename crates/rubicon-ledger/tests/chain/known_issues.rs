@@ -1,7 +1,7 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment};
-use rubicon_types::{Hash, Limits, v1};
+use rubicon_ledger::{Outcome, Verdict, decide_payment};
+use rubicon_types::{Limits, v1};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, seal};
 
@@ -28,29 +28,6 @@ fn payment_skipped_in_version_1_is_superseded() {
         decide_skipped_payment(v1::EPOCH),
         expected,
         "a payment that version 1 skipped has no verdict"
-    );
-}
-
-/// known-13: version 1 let a payment use the account's last sequence number.
-#[test]
-#[should_panic(expected = "an account with next_sequence 2^64 - 1 cannot pay")]
-fn account_that_version_1_left_at_the_last_sequence_can_pay() {
-    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(v1::EPOCH);
-    let mut content = PaymentContent {
-        sequence: u64::MAX - 1,
-        ..chain.create_content(0, create_transfers([(1, 5)]))
-    };
-    chain.submit_content(&content);
-    assert_eq!(chain.run_tick()[0].outcomes[0], u8::from(Outcome::Executed));
-    chain.set_epoch(2);
-    (content.sequence, content.allow_gaps) = (chain.get_account(0).unwrap().next_sequence, false);
-    let payment = content.seal(&Hash::ZERO, |_| rubicon_types::Signature([0; 64]));
-    chain.shards[0].pool.extend(payment);
-    assert_eq!(
-        chain.run_tick()[0].outcomes[..],
-        [u8::from(Outcome::Executed)],
-        "an account with next_sequence 2^64 - 1 cannot pay"
     );
 }
 
