@@ -22,4 +22,8 @@ Missing them only lengthens their target's own backlog.
 messages were such bounces. While it is also congested, its transfers count against its own allowance. Throttling every congested sender would have refused a busy merchant's payouts.
 Such a sender's payments to open accounts are throttled too. Version 3 keeps the bug.
 
+**Displaced bounce edges.** A review of that rule suspected, and a test showed, that 128 heavier forwarding edges removed a bounce edge from the header, which lifted its throttle.
+Up to half of the list now goes first to the bounce edges of congested accounts. Giving them all of it would let bounces hide every forwarder. Beyond 64 such senders in one shard,
+the others still compete by weight, and one that loses lengthens only its own backlog. The test is `heavier_edges_do_not_displace_the_bounce_edges_of_congested_accounts`.
+
 **Tests.** `bounces_into_a_backlog_throttle_their_sender`, whose form for version 3 fails; `every_forwarder_into_a_backlog_is_throttled` and `any_number_of_forwarders_is_throttled`. Both pass each master state to one `ForwarderTable`, as a collator does.

@@ -59,15 +59,27 @@ impl EdgeCounts {
         }
     }
 
-    /// Writes the ended rules, and the edges that carried the most messages, heaviest first.
-    pub fn write_summary(self, progress: &mut Progress) {
+    /// Writes the ended rules, and the edges that carried the most messages, heaviest first. With
+    /// `has_v4_rules`, up to half of the list is reserved for the bounce edges of congested accounts,
+    /// because their throttle ends with the first header that omits them.
+    pub fn write_summary(self, progress: &mut Progress, has_v4_rules: bool) {
         let ended_rules = AddressFilter::new(self.ended_accounts.into_iter());
         let displaced_count = (ended_rules.byte_count()).div_ceil(size_of::<ForwardingEdge>());
         let mut edges = Vec::from_iter(self.counts);
         edges.sort_unstable_by_key(|&(edge, count)| (Reverse(count), edge));
         // One more edge makes room for the lengths of the filters.
-        edges.truncate(Progress::MAX_LISTED - displaced_count - usize::from(displaced_count > 0));
-        progress.forwarding_edges = edges.into_iter().map(|(edge, _)| edge).collect();
+        let max_count = Progress::MAX_LISTED - displaced_count - usize::from(displaced_count > 0);
+        let edges = edges.into_iter().map(|(edge, _)| edge);
+        let reserved_edges = BTreeSet::from_iter(
+            (edges.clone())
+                .filter(|edge| has_v4_rules && edge.from == edge.to)
+                .filter(|edge| progress.is_account_congested(&edge.from))
+                .take(max_count / 2),
+        );
+        let mut free_indexes = reserved_edges.len()..max_count;
+        progress.forwarding_edges = edges
+            .filter(|edge| reserved_edges.contains(edge) || free_indexes.next().is_some())
+            .collect();
         progress.filters.ended_rules = ended_rules;
     }
 }

@@ -243,6 +243,14 @@ impl Progress {
             + self.filters.unlisted_accounts.byte_count() / BYTES_PER_ADDRESS
     }
 
+    /// Whether `account` is listed as congested, or matches the filter of the unlisted ones.
+    pub fn is_account_congested(&self, account: &Address) -> bool {
+        (self.congested_accounts)
+            .binary_search_by_key(account, |entry| entry.account)
+            .is_ok()
+            || self.filters.unlisted_accounts.may_contain(account)
+    }
+
     /// Whether the message to `account` at `key` has certainly been executed. A false answer can
     /// be late, but only while more than [`Self::MAX_LISTED`] ranges are open.
     pub fn is_executed(&self, account: &Address, key: &QueueKey) -> bool {

@@ -123,7 +123,10 @@ impl<E: Executor> Engine<E> {
         if state.require_open_block()?.status.queue.is_none() {
             return Err(BuildError::CallOrder("the open block has no queue yet"));
         }
-        Ok(state.push_open_block(|block, accounts| block.finish(accounts, pool)))
+        Ok(
+            state
+                .push_open_block(|block, accounts| block.finish(accounts, pool, self.has_v4_rules)),
+        )
     }
 
     /// Builds the block after the tip of `state` in one call, and makes it the new tip.

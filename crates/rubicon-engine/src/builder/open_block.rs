@@ -185,6 +185,7 @@ impl<E: Executor> OpenBlock<E> {
         self,
         accounts: OpenAccounts<'_, E::Account>,
         pool: Option<&SlotPool>,
+        has_v4_rules: bool,
     ) -> Block<E> {
         let (mut header, mut results) = (self.header, self.results);
         (results.emitted, results.bounces) = (self.emitted.into(), BounceList::new(self.bounces));
@@ -198,7 +199,8 @@ impl<E: Executor> OpenBlock<E> {
         header.externals_hash = self.externals_hasher.finish();
         header.outcomes_root = self.outcomes_hasher.finish();
         header.groups_hash = Schedule::finish_groups_hash(self.groups_hasher, header.end_lt);
-        self.edge_counts.write_summary(&mut header.progress);
+        self.edge_counts
+            .write_summary(&mut header.progress, has_v4_rules);
         header.bounce_count = results.bounces.as_slice().len() as u32;
         header.bounces_root = results.bounces.root();
         (header.state_root, header.account_count) = (update.state_root, update.account_count);

@@ -87,11 +87,7 @@ impl<E: Executor> Planner<'_, E> {
         let parent = &self.inputs.parent.progress;
         let mut candidates = Vec::new();
         for &(range, buffer) in &self.ranges {
-            let was_congested = parent
-                .congested_accounts
-                .binary_search_by_key(&range.account, |entry| entry.account)
-                .is_ok()
-                || parent.filters.unlisted_accounts.may_contain(&range.account);
+            let was_congested = parent.is_account_congested(&range.account);
             let drain_count = self.buffers[buffer].internal_count.into();
             if is_congested(was_congested, drain_count, range.pending_count) {
                 candidates.push((Reverse(range.pending_count), range.account, drain_count));
