@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::future::Future;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::time::Duration;
@@ -24,7 +25,7 @@ use crate::link::{LinkHost, Peer};
 use crate::reassembly::ReassemblyBudget;
 use crate::relays::MulticastState;
 use crate::transport::{Dialer, DialerClaim, PeerAddress, RecordStream};
-use crate::unlisted::{UNLISTED_NODE, UnlistedSlot};
+use crate::unlisted::{UNLISTED_NODE, UnlistedDialer, UnlistedSlot};
 use crate::{Channel, EpochScope, Identity, Lane, RequestError};
 
 /// What the simulation charges for receiving and decoding a message, besides its cost per byte.
@@ -128,6 +129,7 @@ impl Endpoint {
         }
         drop(peers);
         removed.values().for_each(|peer| peer.close_links());
+        self.unlisted.drop_candidate();
     }
 
     pub(crate) fn get_peer(&self, id: NodeId) -> Option<Arc<Peer>> {
@@ -141,27 +143,36 @@ impl Endpoint {
         self.peers.read().get(&id).cloned()
     }
 
-    /// Whether a dialer may connect, once it has proved its key.
-    pub(crate) fn accepts_dialer(&self, dialer: &DialerClaim) -> bool {
+    /// Whether a dialer of `client` may connect, once it has proved its key.
+    pub(crate) fn accepts_dialer(&self, dialer: &DialerClaim, client: IpAddr) -> bool {
         match self.get_listed_peer(dialer.id) {
             Some(peer) => peer.address.public_key == dialer.public_key,
             None => {
                 dialer.id >= NodeId::FIRST_JOINED
                     && dialer.lane == Lane::Control
-                    && self.unlisted.is_open()
+                    && (self.unlisted).accepts_client(client, self.runtime.monotonic_us())
             }
         }
     }
 
     /// Starts the connection of an accepted `dialer`. The topology may have changed during its handshake.
-    pub(crate) fn add_dialer(self: &Arc<Self>, dialer: DialerClaim, stream: RecordStream) {
-        let add_connection = |peer: &Peer| {
-            (peer.get_link(dialer.lane)).add_connection(self, Direction::Accepted, stream);
-        };
+    pub(crate) fn add_dialer(
+        self: &Arc<Self>,
+        dialer: DialerClaim,
+        client: IpAddr,
+        stream: RecordStream,
+    ) {
         match self.get_listed_peer(dialer.id) {
-            Some(peer) if peer.address.public_key == dialer.public_key => add_connection(&peer),
-            None if self.accepts_dialer(&dialer) => {
-                (self.unlisted).admit_dialer(dialer.public_key, add_connection);
+            Some(peer) if peer.address.public_key == dialer.public_key => {
+                (peer.get_link(dialer.lane)).add_connection(self, Direction::Accepted, stream);
+            }
+            None if self.accepts_dialer(&dialer, client) => {
+                self.unlisted.offer_dialer(UnlistedDialer {
+                    client,
+                    public_key: dialer.public_key,
+                    stream,
+                    connected_at_us: self.runtime.monotonic_us(),
+                });
             }
             _ => {}
         }

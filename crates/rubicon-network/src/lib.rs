@@ -115,8 +115,10 @@ impl Network {
     /// Waits up to `timeout` for a dialer that claims a joined process's id which the topology lacks.
     /// Requests to [`UNLISTED_NODE`] then reach it. It is not authenticated, so verify its responses.
     pub async fn accept_unlisted_peer(&self, timeout: Duration) -> Option<UnlistedPeer> {
-        let peer = self.endpoint.unlisted.open();
-        self.endpoint.runtime.timeout(timeout, peer).await?.ok()
+        let (runtime, slot) = (&self.endpoint.runtime, &self.endpoint.unlisted);
+        let dialer = slot.open(runtime.monotonic_us());
+        let dialer = runtime.timeout(timeout, dialer).await?.ok()?;
+        Some(slot.admit_dialer(&self.endpoint, dialer))
     }
 
     /// Starts receiving `channel`'s messages, replacing any earlier inbox. Messages that arrive

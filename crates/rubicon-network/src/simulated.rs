@@ -22,6 +22,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::{IpAddr, Ipv4Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -85,6 +86,8 @@ struct FabricState {
     listeners: BTreeMap<NodeId, (Runtime, mpsc::UnboundedSender<DialRequest>)>,
     /// Derived once, because every node needs every other's.
     public_keys: BTreeMap<NodeId, PublicKey>,
+    /// The nodes that dial from the address of another node.
+    hosts: BTreeMap<NodeId, NodeId>,
     default_conditions: LinkConditions,
     link_conditions: BTreeMap<(NodeId, NodeId), LinkConditions>,
     blocked_links: BTreeSet<(NodeId, NodeId)>,
@@ -166,6 +169,16 @@ impl Fabric {
             run_listener(self.clone(), Arc::clone(&endpoint), receiver),
         );
         Network { endpoint }
+    }
+
+    /// Makes `node` dial from the address of `host`. By default, each node has its own.
+    pub fn set_host(&self, node: NodeId, host: NodeId) {
+        self.state.lock().hosts.insert(node, host);
+    }
+
+    fn get_client_address(&self, node: NodeId) -> IpAddr {
+        let host = self.state.lock().hosts.get(&node).copied().unwrap_or(node);
+        Ipv4Addr::from_bits(host.0.into()).into()
     }
 
     /// Sets the conditions of every link, removing those set by [`Self::set_link_conditions`].
@@ -289,11 +302,12 @@ async fn run_listener(
             lane,
             public_key: fabric.get_public_key(id),
         };
-        if endpoint.accepts_dialer(&dialer)
+        let client = fabric.get_client_address(id);
+        if endpoint.accepts_dialer(&dialer, client)
             && !endpoint.is_partitioned()
             && confirmation.send(()).is_ok()
         {
-            endpoint.add_dialer(dialer, stream);
+            endpoint.add_dialer(dialer, client, stream);
         }
     }
 }

@@ -162,10 +162,11 @@ async fn run_listener(
             }
         };
         let (endpoint, transport) = (Arc::clone(&endpoint), Arc::clone(&transport));
+        let client = socket::get_client_prefix(address.ip());
         handshakes.insert(
             address.ip(),
             tokio::spawn(async move {
-                if let Err(error) = accept_connection(&endpoint, &transport, socket).await {
+                if let Err(error) = accept_connection(&endpoint, &transport, socket, client).await {
                     metrics::counter!("rubicon_network_failed_handshakes_total").increment(1);
                     tracing::debug!(%address, %error, "inbound handshake failed");
                 }
@@ -178,13 +179,16 @@ async fn accept_connection(
     endpoint: &Arc<Endpoint>,
     transport: &TcpTransport,
     mut socket: TcpStream,
+    client: IpAddr,
 ) -> io::Result<()> {
     configure_socket(&socket)?;
     let handshake = transport
         .authenticator
-        .authenticate_as_listener(&mut socket, |dialer| endpoint.accepts_dialer(dialer));
+        .authenticate_as_listener(&mut socket, |dialer| {
+            endpoint.accepts_dialer(dialer, client)
+        });
     let (dialer, keys) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await??;
-    endpoint.add_dialer(dialer, create_stream(socket, keys));
+    endpoint.add_dialer(dialer, client, create_stream(socket, keys));
     Ok(())
 }
 

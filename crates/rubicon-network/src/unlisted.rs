@@ -3,16 +3,28 @@
 //! A process that has missed several epochs may know no running member, while the current members
 //! know it and dial it. It can ask such a dialer for data that proves itself. Anyone can be that
 //! dialer, so it is known only as [`UNLISTED_NODE`], and can send nothing but awaited responses.
+//! Clients take turns, so a client that dials more often does not get the slot more often.
 
+use std::collections::VecDeque;
+use std::net::IpAddr;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use rubicon_types::{NodeId, PublicKey};
+use rubicon_types::{MonotonicUs, NodeId, PublicKey};
 use tokio::sync::oneshot;
 
+use crate::Lane;
+use crate::connection::Direction;
 use crate::frame::{Frame, FrameKind};
-use crate::link::Peer;
-use crate::transport::PeerAddress;
+use crate::link::{LinkHost, Peer};
+use crate::transport::{PeerAddress, RecordStream};
+
+/// How long after an admission other clients can compete for the next one. It exceeds the time for
+/// which a silent dialer keeps the slot.
+const CANDIDACY_DURATION_US: u64 = 10_000_000;
+/// Below the 3.5 s after which a dialer closes a connection without replies.
+const CANDIDATE_LIFETIME_US: u64 = 2_000_000;
+const MAX_REMEMBERED_CLIENTS: usize = 1_024;
 
 /// The recipient of requests to the [`UnlistedPeer`], whichever id that has claimed.
 pub const UNLISTED_NODE: NodeId = NodeId(NodeId::FIRST_JOINED.0 - 2);
@@ -27,25 +39,88 @@ impl Drop for UnlistedPeer {
     }
 }
 
+/// The connection of a dialer that has proved its key.
+pub(crate) struct UnlistedDialer {
+    /// See [`get_client_prefix`](rubicon_runtime::socket::get_client_prefix).
+    pub(crate) client: IpAddr,
+    pub(crate) public_key: PublicKey,
+    pub(crate) stream: RecordStream,
+    pub(crate) connected_at_us: MonotonicUs,
+}
+
 #[derive(Default)]
 pub(crate) struct UnlistedSlot(Mutex<SlotState>);
 
 #[derive(Default)]
 struct SlotState {
-    acceptor: Option<oneshot::Sender<UnlistedPeer>>,
+    acceptor: Option<oneshot::Sender<UnlistedDialer>>,
     peer: Weak<Peer>,
+    /// The clients that have had the slot, the most recent first.
+    admitted_clients: VecDeque<IpAddr>,
+    /// The dialer that gets the slot next. Its connection is not read until then.
+    candidate: Option<UnlistedDialer>,
+    accepts_candidates_until_us: MonotonicUs,
+}
+
+impl SlotState {
+    /// How many other clients have had the slot since `client`.
+    fn get_priority(&self, client: IpAddr) -> usize {
+        (self.admitted_clients.iter())
+            .position(|admitted| *admitted == client)
+            .unwrap_or(usize::MAX)
+    }
+
+    fn accepts_client(&mut self, client: IpAddr, now_us: MonotonicUs) -> bool {
+        self.acceptor.take_if(|acceptor| acceptor.is_closed());
+        self.drop_expired_candidate(now_us);
+        let priority = self.get_priority(client);
+        let is_preferred = match &self.candidate {
+            None => priority > 0,
+            // The same client renews its connection before that expires.
+            Some(other) if other.client == client => {
+                now_us > other.connected_at_us + CANDIDATE_LIFETIME_US / 2
+            }
+            Some(other) => priority > self.get_priority(other.client),
+        };
+        self.acceptor.is_some() || (now_us < self.accepts_candidates_until_us && is_preferred)
+    }
+
+    fn drop_expired_candidate(&mut self, now_us: MonotonicUs) {
+        (self.candidate).take_if(|dialer| now_us > dialer.connected_at_us + CANDIDATE_LIFETIME_US);
+    }
 }
 
 impl UnlistedSlot {
-    /// Admits one dialer, unless the returned receiver is dropped first.
-    pub(crate) fn open(&self) -> oneshot::Receiver<UnlistedPeer> {
+    /// Yields the candidate, or else the next dialer.
+    pub(crate) fn open(&self, now_us: MonotonicUs) -> oneshot::Receiver<UnlistedDialer> {
         let (sender, receiver) = oneshot::channel();
-        self.0.lock().acceptor = Some(sender);
+        let mut state = self.0.lock();
+        state.drop_expired_candidate(now_us);
+        match state.candidate.take() {
+            Some(dialer) => drop(sender.send(dialer)),
+            None => state.acceptor = Some(sender),
+        }
         receiver
     }
 
-    pub(crate) fn is_open(&self) -> bool {
-        (self.0.lock().acceptor.as_ref()).is_some_and(|acceptor| !acceptor.is_closed())
+    pub(crate) fn accepts_client(&self, client: IpAddr, now_us: MonotonicUs) -> bool {
+        self.0.lock().accepts_client(client, now_us)
+    }
+
+    /// Passes `dialer` to the receiver of [`Self::open`], or makes it the candidate, or drops it.
+    pub(crate) fn offer_dialer(&self, dialer: UnlistedDialer) {
+        let mut state = self.0.lock();
+        if state.accepts_client(dialer.client, dialer.connected_at_us) {
+            match state.acceptor.take() {
+                Some(acceptor) => drop(acceptor.send(dialer)),
+                None => state.candidate = Some(dialer),
+            }
+        }
+    }
+
+    /// Closes the candidate's connection, so that it can dial again as a listed peer.
+    pub(crate) fn drop_candidate(&self) {
+        self.0.lock().candidate = None;
     }
 
     pub(crate) fn get_peer(&self) -> Option<Arc<Peer>> {
@@ -59,21 +134,28 @@ impl UnlistedSlot {
                 .is_some_and(|peer| peer.get_link(lane).has_request(frame.request_id))
     }
 
-    /// If the slot is open, fills it with a new peer, which `add_connection` connects.
-    pub(crate) fn admit_dialer(&self, public_key: PublicKey, add_connection: impl FnOnce(&Peer)) {
-        let mut state = self.0.lock();
-        let Some(acceptor) = state.acceptor.take() else {
-            return;
-        };
+    /// Fills the slot with `dialer`, and starts its connection.
+    pub(crate) fn admit_dialer(
+        &self,
+        endpoint: &Arc<impl LinkHost>,
+        dialer: UnlistedDialer,
+    ) -> UnlistedPeer {
         // Without an address, the peer is never reached by a dial.
         let peer = Peer::new(PeerAddress {
             id: UNLISTED_NODE,
-            public_key,
+            public_key: dialer.public_key,
             host_and_port: String::new(),
         });
-        add_connection(&peer);
+        let mut state = self.0.lock();
         state.peer = Arc::downgrade(&peer);
-        let _ = acceptor.send(UnlistedPeer(peer));
+        (state.admitted_clients).retain(|client| *client != dialer.client);
+        state.admitted_clients.truncate(MAX_REMEMBERED_CLIENTS - 1);
+        state.admitted_clients.push_front(dialer.client);
+        state.accepts_candidates_until_us =
+            endpoint.runtime().monotonic_us() + CANDIDACY_DURATION_US;
+        drop(state);
+        (peer.get_link(Lane::Control)).add_connection(endpoint, Direction::Accepted, dialer.stream);
+        UnlistedPeer(peer)
     }
 }
 
@@ -82,7 +164,7 @@ mod tests {
     use rubicon_runtime::{SimulatedProcess, simulate};
 
     use super::*;
-    use crate::{Channel, link::LinkHost, simulated::Fabric};
+    use crate::{Channel, simulated::Fabric};
 
     #[test]
     fn unsolicited_response_is_rejected_so_that_its_sender_is_slowed_down() {

@@ -445,6 +445,50 @@ fn collator_that_knows_no_running_member_learns_them_from_one_that_dials_it() {
     });
 }
 
+/// Starts an isolated collator while 2,000 strangers dial it from `host_count` addresses.
+pub(crate) fn return_among_strangers(host_count: u16) {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let collator = isolate_collator(cluster).await;
+        let (runtime, scope) = cluster.runtime.create_scope();
+        for index in 100..2_100 {
+            let [stranger, host] = [index, 100 + index % host_count]
+                .map(|index| NodeId(NodeId::FIRST_JOINED.0 + index));
+            cluster.fabric.set_host(stranger, host);
+            let (network, clock) = (
+                cluster.fabric.start_node(&runtime, stranger),
+                runtime.clone(),
+            );
+            runtime.spawn("stranger", async move {
+                clock
+                    .sleep(Duration::from_micros(u64::from(index) * 500))
+                    .await;
+                loop {
+                    network.send(collator, Channel::Epoch, Default::default());
+                    clock.sleep(Duration::from_millis(100)).await;
+                }
+            });
+        }
+        cluster.sleep_ms(1_100).await;
+        cluster.start_node(collator);
+        let has_learned = || {
+            cluster
+                .get_node(collator)
+                .is_some_and(|node| node.master.epoch().number() > 1)
+        };
+        assert!(
+            crate::known_issues::poll_until(cluster, 5_000, has_learned).await,
+            "strangers keep a returning collator from learning the members for 5 s"
+        );
+        scope.cancel_tasks();
+    });
+}
+
+#[test]
+fn strangers_of_a_few_hosts_leave_a_turn_to_an_unlisted_member() {
+    return_among_strangers(3);
+}
+
 #[test]
 fn collator_that_lost_its_known_epoch_trusts_no_unlisted_dialer() {
     run_scenario(13, create_tiny_parameters(), async |cluster| {

@@ -5,13 +5,12 @@ use std::time::Duration;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, run_scenario};
-use rubicon_types::{NodeId, ShardId, TICK_MS};
+use rubicon_types::{ShardId, TICK_MS};
 
 use super::poll_until;
 use crate::{
     SOURCE, create_tiny_parameters,
     downloads::{Providers, pay_during_download},
-    epochs::isolate_collator,
     get_header,
     mock_collator::MockCollator,
     wait_for_answer,
@@ -39,44 +38,11 @@ fn leader_that_delays_every_block_is_replaced() {
     });
 }
 
-/// known-21: a process queries one unlisted dialer at a time, and anyone can be that dialer.
+/// known-21: a process queries one unlisted dialer at a time, and each address gets a turn.
 #[test]
 #[should_panic(expected = "strangers keep a returning collator from learning the members")]
 fn strangers_do_not_displace_an_unlisted_member() {
-    run_scenario(1, create_tiny_parameters(), async |cluster| {
-        cluster.wait_for_blocks(2, 10_000).await;
-        let collator = isolate_collator(cluster).await;
-        let (runtime, scope) = cluster.runtime.create_scope();
-        for index in 100..2_100 {
-            let (network, clock) = (
-                cluster
-                    .fabric
-                    .start_node(&runtime, NodeId(NodeId::FIRST_JOINED.0 + index)),
-                runtime.clone(),
-            );
-            runtime.spawn("stranger", async move {
-                clock
-                    .sleep(Duration::from_micros(u64::from(index) * 500))
-                    .await;
-                loop {
-                    network.send(collator, Channel::Epoch, Default::default());
-                    clock.sleep(Duration::from_millis(100)).await;
-                }
-            });
-        }
-        cluster.sleep_ms(1_100).await;
-        cluster.start_node(collator);
-        let has_learned = || {
-            cluster
-                .get_node(collator)
-                .is_some_and(|node| node.master.epoch().number() > 1)
-        };
-        assert!(
-            poll_until(cluster, 5_000, has_learned).await,
-            "strangers keep a returning collator from learning the members for 5 s"
-        );
-        scope.cancel_tasks();
-    });
+    crate::epochs::return_among_strangers(2_000);
 }
 
 /// known-22: verifiers accept the minimum inbound budget, even in a block with one payment.
