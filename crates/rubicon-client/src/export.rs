@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_api::response_budget::{charge_current_budget, get_current_budget};
-use rubicon_ledger::{UnprovedCredits, VerifiedTrace, verify_trace};
+use rubicon_ledger::{UnprovedCredits, VerifiedTrace, verify_external_groups, verify_trace};
 use rubicon_master::MasterState;
 use rubicon_types::{Hash, Header, ShardId, Slice, TICK_MS, decode, encode};
 use tokio::time::{Instant, timeout};
@@ -384,7 +384,12 @@ impl BlockFollower {
         header: Header,
     ) -> Result<VerifiedTrace, ClientError> {
         let (chain_id, shard_count) = (*self.client.chain_id(), self.client.shard_count());
-        let verify = move || verify_trace(trace, &header, &chain_id, shard_count);
+        let genesis = self.client.verifier().genesis.clone();
+        let verify = move || {
+            let verified = verify_trace(trace, &header, &chain_id, shard_count)?;
+            verify_external_groups(&verified.trace, &verified.payments, &genesis.config)
+                .map(|()| verified)
+        };
         (tokio::task::spawn_blocking(verify).await)
             .map_err(ClientError::from_response)?
             .map_err(ClientError::from_response)

@@ -7,26 +7,18 @@
 //! | 4 | `nonce`; bounces from addresses that are no curve points; payments with the key sequence |
 
 use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
-use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, EpochConfig, Hash, Issuer};
+use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
     Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind, account::KeyChanges, fee_pool::is_fee_pool,
+    Outcome, SignedPayment, Transfer, TransferKind,
+    account::KeyChanges,
+    cost::{count_fees, declare_work},
+    fee_pool::is_fee_pool,
 };
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
-
-/// The work that `payment` counts against `max_external_work` on a chain with `execution_rounds`.
-#[inline]
-pub fn declare_work(payment: &SignedPayment, execution_rounds: u32) -> u64 {
-    let signer_count = match payment.has_signer_list() {
-        true => payment.signers().len() as u64,
-        false => 0,
-    };
-    let key_count = signer_count + u64::from(payment.count_new_keys());
-    DEBIT_WORK * (count_fees(payment) + key_count) + u64::from(execution_rounds)
-}
 
 /// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
 #[inline]
@@ -50,12 +42,6 @@ pub fn list_credits(
         };
         (recipient.address, credit)
     })
-}
-
-/// A payment costs one fee per transfer, and one if it has none.
-#[inline]
-fn count_fees(payment: &SignedPayment) -> u64 {
-    payment.recipients().len().max(1) as u64
 }
 
 /// Whether `fee`, which is `None` above 64 bits, exceeds the `max_fee` of `payment`.

@@ -9,8 +9,10 @@ mod application;
 #[cfg(feature = "executor")]
 mod codec;
 mod content;
+mod cost;
 #[cfg(feature = "executor")]
 mod executor;
+mod external_groups;
 mod fee_pool;
 mod keys;
 #[cfg(feature = "executor")]
@@ -30,8 +32,10 @@ pub use account::{Account, ForwardingRule, Issuance};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
 pub use content::{Action, PaymentContent, Recipient};
+pub use cost::declare_work;
 #[cfg(feature = "executor")]
-pub use executor::{Payments, declare_work, list_credits};
+pub use executor::{Payments, list_credits};
+pub use external_groups::verify_external_groups;
 pub use fee_pool::get_fee_pool;
 pub use keys::{AccountSigner, KeySet, MAX_KEYS};
 #[cfg(feature = "executor")]

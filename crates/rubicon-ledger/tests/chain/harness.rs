@@ -283,12 +283,15 @@ impl Chain {
             let trace = engine
                 .trace_block(state.final_header(), state.final_position(), block, queue)
                 .unwrap();
-            self.checker.check_block(
-                &BlockTrace::decode(trace).unwrap(),
-                block,
-                self.master_height,
-                engine.limits(),
-            );
+            let trace = BlockTrace::decode(trace).unwrap();
+            let config = EpochConfig {
+                limits: engine.limits().clone(),
+                execution_rounds: engine.executor().execution_rounds,
+                ..EpochConfig::new(1)
+            };
+            rubicon_ledger::verify_external_groups(&trace, &block.externals, &config).unwrap();
+            self.checker
+                .check_block(&trace, block, self.master_height, engine.limits());
             state.finalize_oldest();
             queue.retain(|master_height| master_height >= block.header.retain_from_master_height);
         }

@@ -1,4 +1,4 @@
-//! Exports of protocol versions 1 and 2 through servers that alter every received credit.
+//! Exports of protocol versions 1 and 2 through servers that alter what no header commits to.
 
 use futures::{StreamExt, TryStreamExt};
 use rubicon_client::{
@@ -12,7 +12,7 @@ use rubicon_client::{
     },
 };
 use rubicon_ledger::Transfer;
-use rubicon_types::{BlockTrace, TraceEvent, TracedSource, decode, encode};
+use rubicon_types::{BlockTrace, TraceEvent, TraceWriter, TracedSource, decode, encode};
 use tonic::{
     Request, Response, Status,
     codegen::BoxStream,
@@ -184,4 +184,52 @@ async fn altered_credit_in_an_export_of_version_1_or_2_is_refused() {
                 .all(|(block, expected)| block.trace == expected.trace)
         );
     }
+}
+
+/// Gives each payment that shares a slot its own group.
+fn split_slots(block: ExportedBlock) -> ExportedBlock {
+    let trace = BlockTrace::decode(block.trace.clone()).unwrap();
+    let mut writer = TraceWriter::new(&trace.header, &trace.position);
+    let (mut account, mut is_slot_empty) = (Default::default(), true);
+    for event in trace.events() {
+        match event.unwrap() {
+            TraceEvent::Group => writer.start_group(),
+            TraceEvent::Slot(address) => {
+                (account, is_slot_empty) = (address, true);
+                writer.start_slot(&account);
+            }
+            TraceEvent::Message(traced) => {
+                let is_external = matches!(traced.source, TracedSource::External { .. });
+                if !std::mem::take(&mut is_slot_empty) && is_external {
+                    writer.start_group();
+                    writer.start_slot(&account);
+                }
+                let emitted = traced.emitted();
+                writer.write_message(
+                    traced.source,
+                    traced.lt,
+                    traced.outcome,
+                    traced.charge,
+                    emitted,
+                );
+            }
+        }
+    }
+    ExportedBlock {
+        trace: writer.finish(),
+        ..block
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn export_with_regrouped_payments_is_refused() {
+    let fixture = Fixture::unpack("0.4.0");
+    let _devnet = Devnet::start(fixture.directory(), "");
+    let old_blocks = std::fs::read_to_string(fixture.directory().join("blocks/0.jsonl"));
+    let to_height = old_blocks.unwrap().lines().count() as u64;
+    let url = start_proxy(&fixture.get_gateway_url(), split_slots);
+    let client = Client::connect(&url).await.unwrap();
+    let outcome = export_shard(&client, to_height).await.map(drop);
+    let error = outcome.expect_err("an export with other groups verifies");
+    assert!(error.message.contains("its externals determine"), "{error}");
 }
