@@ -126,6 +126,17 @@ impl<'a, A: Application> Assembly<'a, A> {
                 );
                 continue;
             };
+            // The next epoch's start consists of that finalization.
+            anyhow::ensure!(
+                block.block.epoch_end.is_none()
+                    || !(self.branch.sources.notarized_blocks).contains_key(&block.block.hash()),
+                MissingData {
+                    master_height: height,
+                    item: format!(
+                        "the finalization of master block {height}, which ends its epoch,"
+                    ),
+                }
+            );
             for certified in &block.block.headers {
                 if self.shards.contains(certified.header.shard) {
                     let codec = &codecs[certified.header.shard.index()];
@@ -133,6 +144,7 @@ impl<'a, A: Application> Assembly<'a, A> {
                 }
             }
             if let Some(store) = self.output {
+                let block = self.branch.prove_block(block, last_height).await?;
                 rubicon_consensus::append_final_block(store, &block);
                 if height == last_height {
                     rubicon_consensus::append_checkpoint(store, block, self.state.clone());

@@ -17,6 +17,7 @@ mod commands;
 mod comparison;
 mod indexes;
 mod loss;
+mod notarized;
 mod payment_list;
 mod plan;
 mod recoverable;

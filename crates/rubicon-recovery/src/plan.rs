@@ -107,6 +107,8 @@ impl Plan {
             &store_directory.join(ARCHIVED_HEIGHT_FILE),
             &archived_height,
         )?;
+        (candidate.branch.sources)
+            .write_notarized_blocks(&candidate.state.block_hash, &store_directory)?;
         let ancestors = candidate
             .branch
             .list_ancestors(candidate.state.height)

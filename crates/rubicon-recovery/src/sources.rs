@@ -23,7 +23,8 @@ use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Sto
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, StartReason};
 
 use crate::{
-    approval::add_applied_starts, branch::Branch, indexes::IndexSource, plan::read_ancestors,
+    approval::add_applied_starts, branch::Branch, indexes::IndexSource, notarized::LastBlocks,
+    plan::read_ancestors,
 };
 
 /// Selects what [`Sources::open`] reads, besides the deployment's data directories on this machine.
@@ -103,6 +104,8 @@ pub struct Sources<A: Application> {
     /// The local configurations, which locate the opening states.
     pub(crate) configs: Vec<NodeConfig>,
     pub(crate) blocks: BTreeMap<Hash, KnownBlock>,
+    /// The hashes of those `blocks` that are only notarized, each with its evidence.
+    pub(crate) notarized_blocks: BTreeMap<Hash, Arc<LastBlocks>>,
     /// Unverified summaries of pruned blocks. One counts only as the parent of a verified block.
     ancestors: BTreeMap<Hash, BlockSummary>,
 }
@@ -160,6 +163,7 @@ impl<A: Application> Sources<A> {
             .read_archive(async |archive| archive.read_tip(options.skips_damaged_objects).await);
         sources.archive_tip = tip.await?.map(|block| block.summary.clone());
         sources.add_excluded_blocks().await?;
+        sources.add_notarized_tip().await;
         sources.check_archive().await?;
         sources.archive_hashes = Branch::collect_archive_hashes(&sources).await?;
         Ok(sources)
@@ -267,6 +271,7 @@ impl<A: Application> Sources<A> {
             archive_hashes: BTreeMap::new(),
             configs: Vec::new(),
             blocks: BTreeMap::new(),
+            notarized_blocks: BTreeMap::new(),
             ancestors: BTreeMap::new(),
         })
     }
@@ -312,6 +317,7 @@ impl<A: Application> Sources<A> {
         }
         for directory in &directories {
             self.add_notarized_blocks(directory).await;
+            self.add_planned_blocks(directory).await?;
         }
         self.directories = directories;
         Ok(())

@@ -11,10 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use rubicon_consensus::APPROVAL_MARKER_FILE;
 use rubicon_deploy::{Deployment, NodeConfig, files};
 use rubicon_engine::Application;
-use rubicon_master::{
-    ConsensusVerifier, FinalMasterBlock, Finality, FinalityProof, MasterBlock, Proposal,
-    QuorumCertificate, VoteSubject,
-};
+use rubicon_master::{ConsensusVerifier, FinalMasterBlock, Finality, FinalityProof, MasterBlock};
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store};
 use rubicon_types::{
@@ -23,6 +20,7 @@ use rubicon_types::{
 
 use crate::{
     Plan, Sources,
+    notarized::{LastBlocks, get_proposal, verify_last_blocks},
     plan::{PLAN_FILE, create_store},
     read_validator_keys,
     sources::{DataDirectory, check_stopped, list_local_replicas},
@@ -34,9 +32,6 @@ const LAST_BLOCKS_FILE: &str = "last_blocks";
 const FINAL_BLOCK_COUNT: u64 = 16;
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(60);
-
-/// The certificate of the new epoch's parent, and the blocks up to that parent, oldest first.
-type LastBlocks = (QuorumCertificate, Vec<MasterBlock>);
 
 /// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes an interrupted
 /// upgrade. Returns `false` if the chain is past version 2, is still to migrate from
@@ -225,20 +220,16 @@ impl Plan {
     fn read_last_blocks(&self) -> Result<LastBlocks> {
         let path = self.directory.join(LAST_BLOCKS_FILE);
         let read = || anyhow::Ok(decode::<LastBlocks>(&fs::read(&path)?)?);
-        let (certificate, blocks) =
-            read().with_context(|| format!("cannot read {}", path.display()))?;
+        let last_blocks = read().with_context(|| format!("cannot read {}", path.display()))?;
         let (height, hash) = (self.start.parent_height, self.start.parent_hash);
         ensure!(
-            get_proposal(&certificate).is_some_and(|proposal| proposal.block_hash == hash)
-                && ConsensusVerifier::new(&self.previous).verify_certificate(&certificate)
-                && blocks
-                    .last()
-                    .is_some_and(|block| (block.height, block.hash()) == (height, hash))
-                && blocks.is_sorted_by(|parent, child| child.parent_hash == parent.hash()),
+            verify_last_blocks(&self.previous, &last_blocks)
+                && (last_blocks.1.last())
+                    .is_some_and(|block| (block.height, block.hash()) == (height, hash)),
             "{} does not lead to a notarized master block {hash} at height {height}",
             path.display()
         );
-        Ok((certificate, blocks))
+        Ok(last_blocks)
     }
 }
 
@@ -324,13 +315,6 @@ async fn find_last_blocks(sources: &Sources<impl Application>) -> Result<Option<
         ancestry.reverse();
         Some((certificate, ancestry))
     }))
-}
-
-fn get_proposal(certificate: &QuorumCertificate) -> Option<Proposal> {
-    match certificate.subject {
-        VoteSubject::Notarize(proposal) | VoteSubject::Finalize(proposal) => Some(proposal),
-        VoteSubject::Nullify(_) => None,
-    }
 }
 
 #[cfg(test)]

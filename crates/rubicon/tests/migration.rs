@@ -416,6 +416,35 @@ fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
     assert!(!fixture.is_upgrade_requested());
 }
 
+/// The fixture's last block has debits, and two validators have lost its finalization as in a power loss.
+/// A second recovery has the same parent, which only the first one's start proves.
+#[test]
+fn recovery_keeps_a_final_block_that_every_disk_holds_only_as_notarized() {
+    for recovery_count in [1, 2] {
+        let fixture = Fixture::unpack("0.4.0");
+        let directory = fixture.directory().join("chain");
+        for name in ["verifier-0-0", "collator-0", "collator-1"] {
+            fs::remove_dir_all(directory.join(format!("nodes/{name}/data"))).unwrap();
+        }
+        let report = parse_json(&run_command(
+            &directory,
+            "recover inspect --no-archive --json",
+        ));
+        let final_height = &fixture.expected["master_heights"]["verifier-0-0"];
+        let sources = report["sources"].as_array().unwrap();
+        assert!((sources.iter()).all(|source| source["tip"]["height"] != *final_height));
+        assert_eq!(report["branches"][0]["restorable"]["height"], *final_height);
+        for _ in 0..recovery_count {
+            run_command(&directory, "recover resume --no-archive");
+        }
+        let devnet = Devnet::start(fixture.directory(), "");
+        fixture.check_resends();
+        fixture.check_new_payment("1006007");
+        assert!(devnet.stop(Signal::TERM));
+        fixture.check_parquet_export();
+    }
+}
+
 #[test]
 fn bounced_payment_of_version_1_is_not_settled() {
     let directory = TempDir::new().unwrap();
