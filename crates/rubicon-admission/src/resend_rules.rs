@@ -54,7 +54,7 @@ impl ResendRules {
     ) -> Option<Refusal> {
         if self.refused_expiries.iter().any(|(ranges, filter)| {
             (ranges.iter()).any(|range| range.contains(&summary.expires_at_ms))
-                && filter.contains_sender(&summary.sender)
+                && filter.contains_external(&summary.sender, &summary.id)
         }) {
             return Some(DROPPED);
         }
@@ -85,12 +85,14 @@ mod tests {
             id: ResendRule::shorten_id(&summary.id),
             predecessor_id: NonZeroU64::new(predecessor_id),
         };
+        let mut filter = SenderFilter::new(1, [other.sender]);
+        filter.set_ids(1, [other.id]);
         let mut rules = ResendRules::new(
             [
                 create_rule(&second, ResendRule::shorten_id(&first.id)),
                 create_rule(&failed, 0),
             ],
-            vec![(vec![5..=7], SenderFilter::new(1, [other.sender]))],
+            vec![(vec![5..=7], filter)],
         );
         let gap = Some(Rejection::SequenceGap.into());
         assert_eq!(rules.check_external(&second, 0, |_| false), gap);
@@ -112,5 +114,10 @@ mod tests {
             ..summarize_payment(&create_payment(2, 0))
         };
         assert_eq!(rules.check_external(&uninvolved, 0, |_| false), None);
+        let new_payment = ExternalSummary {
+            expires_at_ms: 5,
+            ..summarize_payment(&create_payment(1, 4))
+        };
+        assert_eq!(rules.check_external(&new_payment, 4, |_| false), None);
     }
 }

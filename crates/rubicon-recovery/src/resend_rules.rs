@@ -4,14 +4,19 @@
 //! failed one is known, and may never run. A superseded one is in no block, so the dropped payments
 //! that can be its replacement may run only after the same predecessor as before.
 
-use std::{cmp::Reverse, collections::BTreeMap, num::NonZeroU64, ops::RangeInclusive};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    num::NonZeroU64,
+    ops::RangeInclusive,
+};
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule, SenderFilter};
 
 /// The maximum number of expiry ranges that replace the rules which do not fit.
 pub(crate) const MAX_REFUSED_RANGES: usize = 64;
-/// With 5,000 senders, the filter also contains about 1% of the others.
+/// With 5,000 senders or ids, a filter also contains about 1% of the others.
 const MAX_FILTER_WORDS: usize = 1024;
 
 /// An external of a dropped block.
@@ -24,29 +29,35 @@ pub(crate) struct DroppedExternal {
 }
 
 /// Adds the rules for the `externals` that have not expired at `parent_time_ms`, the earliest chain time
-/// after the recovery. If not all fit, it refuses the others by sender and expiry time.
+/// after the recovery. If not all fit, it refuses the others by sender, id and expiry time.
 pub(crate) fn add_resend_rules(
     start: &mut EpochStart,
     externals: Vec<DroppedExternal>,
     parent_time_ms: u64,
 ) {
-    let senders = BTreeMap::from_iter((externals.iter()).map(|external| {
-        (
-            ResendRule::shorten_id(&external.summary.id),
-            external.summary.sender,
-        )
-    }));
+    let summaries = Vec::from_iter(externals.iter().map(|external| external.summary));
     let mut rules = list_rules(externals);
     rules.retain(|(expires_at_ms, _)| *expires_at_ms >= parent_time_ms);
     rules.sort_by_key(|&(expires_at_ms, rule)| (Reverse(expires_at_ms), rule));
     let capacity = MAX_DROPPED_BLOCKS - MAX_REFUSED_RANGES - start.dropped_blocks.len();
-    let word_count = match rules.len() > capacity {
-        true => capacity.min(MAX_FILTER_WORDS),
-        false => 0,
-    };
-    let (listed, excess) = rules.split_at((capacity - word_count).min(rules.len()));
-    let excess_senders = excess.iter().map(|(_, rule)| senders[&rule.id]);
-    start.set_sender_filter(SenderFilter::new(word_count, excess_senders));
+    let (mut sender_word_count, mut id_word_count) = (0, 0);
+    if rules.len() > capacity {
+        let sender_count =
+            BTreeSet::from_iter(summaries.iter().map(|summary| summary.sender)).len();
+        sender_word_count = capacity.min(MAX_FILTER_WORDS).min(sender_count);
+        id_word_count = (capacity - sender_word_count).min(MAX_FILTER_WORDS);
+    }
+    let rule_count = capacity - sender_word_count - id_word_count;
+    let (listed, excess) = rules.split_at(rule_count.min(rules.len()));
+    let excess_ids = BTreeSet::from_iter(excess.iter().map(|(_, rule)| rule.id));
+    let refused = (summaries.iter())
+        .filter(|summary| excess_ids.contains(&ResendRule::shorten_id(&summary.id)));
+    let mut filter = SenderFilter::new(
+        sender_word_count,
+        refused.clone().map(|summary| summary.sender),
+    );
+    filter.set_ids(id_word_count, refused.map(|summary| summary.id));
+    start.set_sender_filter(filter);
     start.set_resend_rules(listed.iter().map(|(_, rule)| *rule));
     let times_ms = excess.iter().rev().map(|(expires_at_ms, _)| *expires_at_ms);
     start.set_refused_expiries(cover_times(times_ms.collect()));
@@ -104,18 +115,7 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn every_failure_is_restricted_although_the_rules_do_not_fit() {
-        const DAY_MS: u64 = 86_400_000;
-        let create_sender = |index: u64| Address(Hash::of(&index.to_be_bytes()).0);
-        // Half expire within 5 s, and half a day later.
-        let summaries = Vec::from_iter((0..10_000).map(|index: u64| ExternalSummary {
-            id: Hash::of(&index.to_le_bytes()),
-            sender: create_sender(index % 2_000),
-            sequence: index,
-            allows_gaps: false,
-            expires_at_ms: index % 2 * DAY_MS + index / 2,
-        }));
+    fn create_start(summaries: &[ExternalSummary]) -> EpochStart {
         let externals = summaries.iter().map(|summary| DroppedExternal {
             summary: *summary,
             class: OutcomeClass::Failed,
@@ -130,6 +130,55 @@ mod tests {
             dropped_blocks: Vec::new(),
         };
         add_resend_rules(&mut start, externals.collect(), 0);
+        start
+    }
+
+    /// How many of 1,000 new payments are refused to a sender of whom `dropped_count` with that expiry were dropped.
+    fn count_false_refusals(dropped_count: u64) -> usize {
+        let create_summary = |index: u64| ExternalSummary {
+            id: Hash::of(&index.to_le_bytes()),
+            sender: Address([1; 32]),
+            sequence: index,
+            allows_gaps: false,
+            expires_at_ms: 1,
+        };
+        let start = create_start(&Vec::from_iter((0..dropped_count).map(create_summary)));
+        assert!(start.iter_refused_expiries().eq([1..=1]));
+        let filter = start.get_sender_filter();
+        ((dropped_count..dropped_count + 1_000).map(create_summary))
+            .filter(|summary| filter.contains_external(&summary.sender, &summary.id))
+            .count()
+    }
+
+    #[test]
+    fn new_payments_of_a_sender_with_dropped_ones_are_rarely_refused() {
+        assert!(count_false_refusals(6_000) <= 10);
+    }
+
+    /// Expected failures for the README's known issues.
+    mod known_issues {
+        /// branches-2: the start has too few bits to tell that many ids from new ones.
+        #[test]
+        #[should_panic(expected = "new payments are refused as dropped")]
+        fn no_new_payment_is_refused_after_a_large_loss() {
+            let count = super::count_false_refusals(50_000);
+            assert!(count == 0, "{count} new payments are refused as dropped");
+        }
+    }
+
+    #[test]
+    fn every_failure_is_restricted_although_the_rules_do_not_fit() {
+        const DAY_MS: u64 = 86_400_000;
+        let create_sender = |index: u64| Address(Hash::of(&index.to_be_bytes()).0);
+        // Half expire within 5 s, and half a day later.
+        let summaries = Vec::from_iter((0..10_000).map(|index: u64| ExternalSummary {
+            id: Hash::of(&index.to_le_bytes()),
+            sender: create_sender(index % 2_000),
+            sequence: index,
+            allows_gaps: false,
+            expires_at_ms: index % 2 * DAY_MS + index / 2,
+        }));
+        let start = create_start(&summaries);
         assert!(start.dropped_blocks.len() <= MAX_DROPPED_BLOCKS);
         let rules = BTreeMap::from_iter(start.iter_resend_rules().map(|rule| (rule.id, rule)));
         let filter = start.get_sender_filter();
@@ -144,7 +193,8 @@ mod tests {
             |time_ms| (start.iter_refused_expiries()).any(|range| range.contains(&time_ms));
         assert!(summaries.iter().all(|summary| {
             rules.contains_key(&ResendRule::shorten_id(&summary.id))
-                || (is_refused(summary.expires_at_ms) && filter.contains_sender(&summary.sender))
+                || (is_refused(summary.expires_at_ms)
+                    && filter.contains_external(&summary.sender, &summary.id))
         }));
         assert_eq!(
             [5_000, DAY_MS - 1, DAY_MS + 4_999].map(is_refused),

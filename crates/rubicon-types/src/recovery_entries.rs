@@ -15,6 +15,7 @@ const RESEND_RULE_TAG: u8 = 3;
 const RESUMPTION_TAG: u8 = 4;
 const REFUSED_EXPIRY_TAG: u8 = 5;
 const SENDER_FILTER_TAG: u8 = 6;
+const ID_FILTER_TAG: u8 = 7;
 
 /// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,29 +33,59 @@ impl ResendRule {
     }
 }
 
-/// A Bloom filter of senders. Without any word, it contains every sender.
+/// A Bloom filter of senders, and one of the ids of their externals.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct SenderFilter(Vec<u64>);
+pub struct SenderFilter {
+    senders: BloomFilter,
+    ids: BloomFilter,
+}
+
+/// Without any word, it contains every key.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+struct BloomFilter(Vec<u64>);
 
 impl SenderFilter {
-    /// A filter of `word_count` 64-bit words that contains `senders`.
+    /// A filter of `word_count` 64-bit words that contains `senders`, and every id.
     pub fn new(word_count: usize, senders: impl IntoIterator<Item = Address>) -> Self {
+        Self {
+            senders: BloomFilter::new(word_count, senders.into_iter().map(|sender| sender.0)),
+            ids: BloomFilter::default(),
+        }
+    }
+
+    /// Replaces the filter of ids with one of `word_count` words that contains `ids`.
+    pub fn set_ids(&mut self, word_count: usize, ids: impl IntoIterator<Item = Hash>) {
+        self.ids = BloomFilter::new(word_count, ids.into_iter().map(|id| id.0));
+    }
+
+    /// True of every added sender, and of some others.
+    pub fn contains_sender(&self, sender: &Address) -> bool {
+        self.senders.contains_key(&sender.0)
+    }
+
+    /// True of every added id with an added sender, and of some other externals.
+    pub fn contains_external(&self, sender: &Address, id: &Hash) -> bool {
+        self.contains_sender(sender) && self.ids.contains_key(&id.0)
+    }
+}
+
+impl BloomFilter {
+    fn new(word_count: usize, keys: impl Iterator<Item = [u8; 32]>) -> Self {
         let mut filter = Self(vec![0; word_count]);
-        for sender in senders {
-            if let Some((index, mask)) = filter.locate_bits(&sender) {
+        for key in keys {
+            if let Some((index, mask)) = filter.locate_bits(&key) {
                 filter.0[index] |= mask;
             }
         }
         filter
     }
 
-    /// True of every added sender, and of some others.
-    pub fn contains_sender(&self, sender: &Address) -> bool {
-        (self.locate_bits(sender)).is_none_or(|(index, mask)| self.0[index] & mask == mask)
+    fn contains_key(&self, key: &[u8; 32]) -> bool {
+        (self.locate_bits(key)).is_none_or(|(index, mask)| self.0[index] & mask == mask)
     }
 
-    fn locate_bits(&self, sender: &Address) -> Option<(usize, u64)> {
-        let hash = Hash::of(&sender.0);
+    fn locate_bits(&self, key: &[u8; 32]) -> Option<(usize, u64)> {
+        let hash = Hash::of(key);
         let index = ResendRule::shorten_id(&hash).checked_rem(self.0.len() as u64)?;
         let mask = (hash.0[8..12].iter()).fold(0, |mask, byte| mask | 1 << (byte % 64));
         Some((index as usize, mask))
@@ -131,17 +162,26 @@ impl EpochStart {
         self.set_values(REFUSED_EXPIRY_TAG, pairs.map(join_halves));
     }
 
-    /// The senders to which the refused expiries apply.
+    /// The senders and ids to which the refused expiries apply.
     pub fn get_sender_filter(&self) -> SenderFilter {
-        let words = self
-            .iter_values(SENDER_FILTER_TAG)
-            .map(|value| split_value(value).1);
-        SenderFilter(words.collect())
+        let [senders, ids] = [SENDER_FILTER_TAG, ID_FILTER_TAG].map(|tag| {
+            BloomFilter(
+                self.iter_values(tag)
+                    .map(|value| split_value(value).1)
+                    .collect(),
+            )
+        });
+        SenderFilter { senders, ids }
     }
 
     /// Replaces the filter. Each word takes one entry.
     pub fn set_sender_filter(&mut self, filter: SenderFilter) {
-        self.set_values(SENDER_FILTER_TAG, (0..).zip(filter.0).map(join_halves));
+        for (tag, words) in [
+            (SENDER_FILTER_TAG, filter.senders),
+            (ID_FILTER_TAG, filter.ids),
+        ] {
+            self.set_values(tag, (0..).zip(words.0).map(join_halves));
+        }
     }
 
     /// The entries of `dropped_blocks` that name blocks.

@@ -196,7 +196,7 @@ fn print_refused_expiries(plan: &Plan) {
     let ranges = Vec::from_iter(plan.start.iter_refused_expiries());
     if let (Some(first), Some(last)) = (ranges.first(), ranges.last()) {
         println!(
-            "the start cannot list every dropped payment, so the chain refuses all of their senders' payments that expire in {} ranges from {} to {}",
+            "the start cannot list every dropped payment, so the chain refuses the others, and may refuse new payments that expire in {} ranges from {} to {}",
             ranges.len(),
             format_time(*first.start()),
             format_time(*last.end())
