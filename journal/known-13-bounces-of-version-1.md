@@ -10,11 +10,28 @@
 
 **Cost.** That outcome is as trusted as a statement, and the result keeps `is_credit_unproved`. Without an indexer it is `pruned`.
 
-**Open.** A payment that version 1 skipped is still `pruned`, which is true: no server has a proof. Its leaves name only ids, and no past state is kept, so the only proof that it never ran is
-every block of its lifetime, up to 144,000. One status call may not cost that (P10). An indexer knows the answer, but `superseded` invites a second payment, so it must not rest on one server's word (P8).
-The sender's statement shows it. We wrote no code for this.
-
 **Tests.** `bounced_payment_of_version_1_is_not_settled`, and the payment `in_flight_bounce` in `crates/rubicon/tests/migration.rs`, which used to require `settled`.
+
+## A payment that version 1 skipped
+
+It still reads `pruned`, with `is_debited: null`. That claims nothing, so it is never false. The sender's statement shows that it was not paid. We wrote no code for this, for the following reason.
+
+`superseded` invites a second payment, so it needs a proof (P8). Let P have the sequence number s, and let B be the sender's first executed payment with a higher one. Take two histories. In the first, block h
+executes P. In the second, block h executes an equal transfer with an unused lower number, so B skips P. Block h may be any block before B's in P's lifetime. B's leaf, and every state from B on, are equal in both.
+Of what version 1 commits to, only these differ:
+
+- Block h's lists of payments, outcomes and emitted messages. They are not sorted by id or sender, so only a whole list, or a whole slice, shows that P is absent.
+- The sender's account in the states between h and B, and the block of the recipient's shard that ran the credit.
+
+The verifier does not know h. So a proof has either such a list of every candidate block, up to 144,000, or the sender's account proof in the state before B's block, with that block's list.
+
+- Release 0.3.0 pruned its blocks, had no archive, and kept no past state. Unless an index or a replica still had every candidate block at the migration, neither proof exists anywhere, and no release can make one.
+- Otherwise the first proof has no useful bound on its size, and the second needs a replay of the shard from its genesis. Anyone can ask for the status of a made-up payment, so one call may cost neither (P10).
+
+So no fix covers every such payment. One special case has a bounded proof: the sender's previous payment ran a few blocks before B, and only the blocks between them are candidates. It needs a new kind of evidence,
+which clients of 0.5.0 would read as `unknown`, and a new rule that answers `superseded`. We did not add that for payments that expired within a day of the migration.
+
+**Test.** The expected failure `payment_skipped_in_version_1_is_superseded`.
 
 ## An account at the last sequence number
 
