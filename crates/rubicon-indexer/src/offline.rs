@@ -56,6 +56,11 @@ impl IndexSnapshot {
         snapshot.map_or_else(open, Ok)
     }
 
+    /// Whether `data_directory` has a database of release 0.3.0, which [`Self::open`] does not read.
+    pub fn has_unmigrated_history(data_directory: &Path) -> bool {
+        data_directory.join(crate::v1::HISTORY_DIRECTORY).is_dir()
+    }
+
     /// The evidence of a fork in `data_directory`, if there is any. Adds its epoch starts to `verifier`.
     pub fn read_fork_evidence(
         data_directory: &Path,

@@ -19,14 +19,23 @@ use crate::{
     sources::{DataDirectory, check_stopped, list_local_replicas, list_retired_directories},
 };
 
+/// The names of the processes whose data [`Plan::apply`] has changed.
+#[derive(Debug, Default)]
+pub struct UpdatedProcesses {
+    /// They have a new store.
+    pub replaced: Vec<String>,
+    /// They keep their store, which got the shards that it lacked.
+    pub extended: Vec<String>,
+}
+
 impl Plan {
     /// Applies the plan to the collators and verifiers on this machine, and returns their names.
-    /// It skips those that have already entered the new epoch, so it can be run again.
+    /// Those that have already entered the new epoch only get the shards that they lack, so it can be run again.
     pub async fn apply<A: Application>(
         &self,
         application: &A,
         runtime: &Runtime,
-    ) -> Result<Vec<String>> {
+    ) -> Result<UpdatedProcesses> {
         let starts = self.list_approved_starts()?;
         self.check_payments_hash()?;
         check_stopped(&self.deployment)?;
@@ -34,7 +43,7 @@ impl Plan {
             .verify_data(&self.open_data(application).await?)
             .await?;
         record_applied_starts(&self.deployment, &starts, self.start.config.epoch)?;
-        let mut names = Vec::new();
+        let mut names = UpdatedProcesses::default();
         // A recovery cancels a pending change of members.
         let membership = Membership {
             epoch: self.start.config.epoch,
@@ -47,19 +56,28 @@ impl Plan {
         for config in list_local_replicas(&self.deployment)? {
             if let Some((node, _)) = topology.find_named_node(&config.name)
                 && let Some(placement) = topology.get_placements().get(&node)
-                && !self.has_entered_epoch::<A>(&config, &starts).await?
             {
                 let shards = placement.list_held_shards();
+                let describe_failure = || format!("cannot apply the plan to {}", config.name);
+                if let Some(epoch) = self.find_entered_epoch::<A>(&config, &starts).await? {
+                    // A later epoch can have other members, or undo the plan's state.
+                    if epoch == self.start.config.epoch
+                        && (self.add_missing_shards(application, runtime, &config, &state, shards))
+                            .await
+                            .with_context(describe_failure)?
+                    {
+                        names.extended.push(config.name);
+                    }
+                    continue;
+                }
                 let replacement =
                     self.replace_store(application, runtime, &config, &starts, &state, shards);
-                replacement
-                    .await
-                    .with_context(|| format!("cannot apply the plan to {}", config.name))?;
+                replacement.await.with_context(describe_failure)?;
                 files::write_json(
                     &self.get_applied_store_path(&config.name),
                     &self.start.hash(),
                 )?;
-                names.push(config.name);
+                names.replaced.push(config.name);
             }
         }
         Ok(names)
@@ -71,27 +89,71 @@ impl Plan {
         (self.deployment.directory.join(APPROVALS_DIRECTORY)).join(file_name)
     }
 
-    /// Whether the process may have voted in the new epoch. That takes the epoch's parent block.
-    async fn has_entered_epoch<A: Application>(
+    /// The latest epoch of a process that may have voted in the new one. That takes the epoch's parent block.
+    async fn find_entered_epoch<A: Application>(
         &self,
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
-    ) -> Result<bool> {
+    ) -> Result<Option<u32>> {
         if !config.data_directory.is_dir() {
-            return Ok(false);
+            return Ok(None);
         }
         let genesis = &self.deployment.genesis;
         let DataDirectory { store, records, .. } =
             DataDirectory::<A>::open(&config.data_directory, genesis)?;
         let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
-        let is_in_epoch = !epochs.is_log_obsolete
-            && epochs.finality.latest_epoch().number() >= self.start.config.epoch;
+        let epoch = epochs.finality.latest_epoch().number();
         (epochs.finality.add_epoch_starts(starts))
             .with_context(|| format!("{} follows another plan", config.name))?;
-        Ok(is_in_epoch
+        let has_entered = !epochs.is_log_obsolete
+            && epoch >= self.start.config.epoch
             && !rubicon_consensus::read_stored_blocks(&store, &records)
                 .await
-                .is_empty())
+                .is_empty();
+        Ok(has_entered.then_some(epoch))
+    }
+
+    /// A process that learned the epoch from its peers has no state of a shard that none of them
+    /// holds. Adds each such one of `shards`, beside its votes, and returns whether there was any.
+    async fn add_missing_shards<A: Application>(
+        &self,
+        application: &A,
+        runtime: &Runtime,
+        config: &NodeConfig,
+        state: &Arc<MasterState>,
+        shards: ShardSet,
+    ) -> Result<bool> {
+        let genesis = &self.deployment.genesis;
+        let old = DataDirectory::<A>::open(&config.data_directory, genesis)?;
+        let missing = Vec::from_iter(shards.iter().filter(|shard| {
+            let plan_height = state.shards[shard.index()].header.height;
+            (old.store.list_snapshots(shard.0).iter()).all(|height| *height < plan_height)
+        }));
+        drop(old);
+        if missing.is_empty() {
+            return Ok(false);
+        }
+        let sources = self.read_local_sources(application, config).await?;
+        let branch = self.trace_parent(&sources).await?;
+        let disk = FileDisk::open(&config.data_directory)?;
+        let store = create_store(runtime, disk, genesis, config.disk_budget_bytes())?;
+        for shard in missing {
+            Assembly::add_shard(&branch, state, &store, shard, self.read_archived_height()?)
+                .await?;
+        }
+        store.close().await?;
+        Ok(true)
+    }
+
+    /// The retired files of a process may hold unarchived ancestors of the parent that the proposer lacked.
+    async fn read_local_sources<A: Application>(
+        &self,
+        application: &A,
+        config: &NodeConfig,
+    ) -> Result<Sources<A>> {
+        let mut paths = vec![self.get_store_directory()];
+        paths.extend(list_retired_directories(&config.data_directory)?);
+        Sources::read(application, &self.deployment.genesis, &paths).await
     }
 
     /// The new log counts as obsolete until its last record, so a partial copy is never used.
@@ -111,10 +173,7 @@ impl Plan {
         }
         let disk = FileDisk::open(&config.data_directory)?;
         rubicon_store::retire_files(&disk, runtime.read_wall_clock_us() / 1000)?;
-        // The retired files may hold unarchived ancestors of the parent that the proposer lacked.
-        let mut paths = vec![self.get_store_directory()];
-        paths.extend(list_retired_directories(&config.data_directory)?);
-        let sources = Sources::read(application, &self.deployment.genesis, &paths).await?;
+        let sources = self.read_local_sources(application, config).await?;
         let branch = self.trace_parent(&sources).await?;
         let store = create_store(
             runtime,

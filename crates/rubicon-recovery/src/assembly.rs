@@ -16,6 +16,11 @@ use crate::branch::Branch;
 const RECENT_BLOCK_COUNT: u64 = 300;
 const MAX_PENDING_BYTES: u64 = 64 << 20;
 
+/// The master height from which a new store gets every surviving block.
+fn get_history_height(archived_height: u64) -> u64 {
+    archived_height.saturating_sub(RECENT_BLOCK_COUNT - 1)
+}
+
 /// No state at or above `master_height` can be assembled.
 #[derive(Debug, thiserror::Error)]
 #[error("{item} is in no data directory and not in the archive")]
@@ -55,6 +60,7 @@ enum SnapshotSource<'a, A: Application> {
 pub(crate) struct Assembly<'a, A: Application> {
     branch: &'a Branch<'a, A>,
     state: &'a Arc<MasterState>,
+    /// Receives the master blocks.
     output: Option<&'a Store>,
     /// The shards to assemble.
     shards: ShardSet,
@@ -84,25 +90,58 @@ impl<'a, A: Application> Assembly<'a, A> {
         shards: ShardSet,
         archived_height: u64,
     ) -> Result<()> {
+        (Self::for_output(branch, state, store, shards))
+            .run(get_history_height(archived_height))
+            .await
+    }
+
+    /// Like [`Self::write`], for one `shard` and a `store` that has its own master chain. The snapshot
+    /// comes last, so a store with it has the rest.
+    pub async fn add_shard(
+        branch: &'a Branch<'a, A>,
+        state: &'a Arc<MasterState>,
+        store: &'a Store,
+        shard: ShardId,
+        archived_height: u64,
+    ) -> Result<()> {
+        let assembly = Self {
+            output: None,
+            ..Self::for_output(branch, state, store, ShardSet::from_iter([shard]))
+        };
+        let (codecs, entry) = (assembly.create_codecs(), &state.shards[shard.index()]);
+        let accounts = (assembly.restore_shard(&codecs[shard.index()], entry)).await?;
+        (assembly.copy_blocks(&codecs, get_history_height(archived_height))).await?;
+        store.sync().await?;
+        let output = &assembly.shard_outputs[shard.index()];
+        output.write_snapshot(&accounts, entry.finalized_at).await?;
+        Ok(())
+    }
+
+    fn for_output(
+        branch: &'a Branch<'a, A>,
+        state: &'a Arc<MasterState>,
+        store: &'a Store,
+        shards: ShardSet,
+    ) -> Self {
         let all_shards = ShardSet::all(state.config.shard_count()).iter();
         let shard_outputs = all_shards
             .map(|shard| ShardStore::new(store, &[], shard))
             .collect();
-        let assembly = Self {
+        Self {
             branch,
             state,
             output: Some(store),
             shards,
             shard_outputs,
-        };
-        assembly
-            .run(archived_height.saturating_sub(RECENT_BLOCK_COUNT - 1))
-            .await
+        }
+    }
+
+    fn create_codecs(&self) -> Vec<BatchCodec> {
+        Vec::from_iter((self.state.shards.iter()).map(|_| self.branch.sources.create_codec()))
     }
 
     async fn run(&self, history_height: u64) -> Result<()> {
-        let codecs =
-            Vec::from_iter((self.state.shards.iter()).map(|_| self.branch.sources.create_codec()));
+        let codecs = self.create_codecs();
         for shard in self.shards.iter() {
             let entry = &self.state.shards[shard.index()];
             let accounts = self.restore_shard(&codecs[shard.index()], entry).await?;

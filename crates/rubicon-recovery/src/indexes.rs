@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use rubicon_engine::{Application, ExternalOf};
 use rubicon_indexer::{IndexSnapshot, IndexedMasterBlock};
 use rubicon_master::{FinalityVerifier, ForkEvidence};
@@ -70,6 +70,19 @@ impl IndexSource {
         }
         Ok(externals)
     }
+}
+
+/// Fails if one of the data directories at `paths` has an index that [`IndexSource::open`] ignores.
+pub(crate) fn check_migrated(paths: Vec<PathBuf>) -> Result<()> {
+    for path in paths {
+        ensure!(
+            !IndexSnapshot::has_unmigrated_history(&path),
+            "{} is an index of release 0.3.0, which this command cannot read. It may list payments that a recovery \
+             would undo: keep a copy, read its statements with that release, and pass --no-indexer",
+            path.display()
+        );
+    }
+    Ok(())
 }
 
 fn describe_failure(path: &Path) -> String {

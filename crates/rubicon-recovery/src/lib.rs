@@ -26,6 +26,7 @@ mod sources;
 mod survey;
 mod upgrade;
 
+pub use application::UpdatedProcesses;
 pub use approval::{read_applied_starts, read_validator_keys};
 pub use commands::{RecoverCommand, UpgradeCommand};
 pub use loss::Loss;

@@ -23,7 +23,10 @@ use rubicon_store::{FileDisk, Location, RETIRED_DIRECTORY_PREFIX, RecordKey, Sto
 use rubicon_types::{Genesis, Hash, Header, ShardId, ShardSet, StartReason};
 
 use crate::{
-    approval::add_applied_starts, branch::Branch, indexes::IndexSource, notarized::LastBlocks,
+    approval::add_applied_starts,
+    branch::Branch,
+    indexes::{IndexSource, check_migrated},
+    notarized::LastBlocks,
     plan::read_ancestors,
 };
 
@@ -156,6 +159,10 @@ impl<A: Application> Sources<A> {
             sources.open_indexes(&options.data_directories).await?;
         }
         sources.read_directories(&paths).await?;
+        // A later epoch's start shows the last block of epoch 0.
+        if !options.skips_indexers && sources.finality.latest_epoch().number() == 0 {
+            check_migrated(sources.list_index_paths(&options.data_directories))?;
+        }
         sources.archive_progress = sources
             .read_archive(async |archive| archive.read_progress().await)
             .await?;
@@ -276,10 +283,15 @@ impl<A: Application> Sources<A> {
         })
     }
 
-    /// Opens the indexes of the local indexers, and those in `data_directories`.
-    async fn open_indexes(&mut self, data_directories: &[PathBuf]) -> Result<()> {
+    /// The data directories of the local indexers, and `data_directories`.
+    fn list_index_paths(&self, data_directories: &[PathBuf]) -> Vec<PathBuf> {
         let indexers = (self.configs.iter()).filter(|config| config.role == RoleKind::Indexer);
-        for path in (indexers.map(|config| &config.data_directory)).chain(data_directories) {
+        let paths = (indexers.map(|config| &config.data_directory)).chain(data_directories);
+        paths.cloned().collect()
+    }
+
+    async fn open_indexes(&mut self, data_directories: &[PathBuf]) -> Result<()> {
+        for path in &self.list_index_paths(data_directories) {
             (self.indexes).extend(IndexSource::open(path, &self.genesis, &self.finality).await?);
         }
         Ok(())

@@ -6,6 +6,8 @@ mod altered_credits;
 mod common;
 #[path = "migration/pruned_history.rs"]
 mod pruned_history;
+#[path = "migration/recovery.rs"]
+mod recovery;
 #[path = "migration/upgrade_plans.rs"]
 mod upgrade_plans;
 

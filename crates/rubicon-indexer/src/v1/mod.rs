@@ -62,10 +62,13 @@ pub(crate) async fn read_imported_block(
     })
 }
 
+/// In the data directory: the database of version 0.3.0, or a file once that has been migrated.
+pub(crate) const HISTORY_DIRECTORY: &str = "history";
+
 /// Copies the database in `history` to the archive, and renames it to `history.migrated`. It does
 /// nothing if there is none, and can be repeated after an interruption.
 pub(crate) async fn migrate_history(data_directory: &Path, reader: &ArchiveReader) -> Result<()> {
-    let directory = data_directory.join("history");
+    let directory = data_directory.join(HISTORY_DIRECTORY);
     if !directory.try_exists()? || directory.is_file() {
         return Ok(());
     }

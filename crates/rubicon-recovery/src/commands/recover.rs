@@ -225,8 +225,12 @@ async fn approve_plan(
 }
 
 async fn apply_plan(application: &impl Recoverable, runtime: &Runtime, plan: &Plan) -> Result<()> {
-    for name in plan.apply(application, runtime).await? {
+    let names = plan.apply(application, runtime).await?;
+    for name in names.replaced {
         println!("replaced the data of {name}");
+    }
+    for name in names.extended {
+        println!("added the missing shards to {name}");
     }
     println!(
         "this machine is ready for epoch {}; start its processes",

@@ -2,12 +2,12 @@
 
 use std::{fs, path::Path, process::Command};
 
-use rubicon_deploy::{ChainSpec, RoleKind};
+use rubicon_deploy::{AdminClient, ChainSpec, RoleKind};
 use rubicon_types::ShardId;
 
 use crate::{
     chain::{Chain, wait_until},
-    common::parse_json,
+    common::{TIMEOUT, parse_json},
     find_source,
     known_issues::{is_successful, start_chain},
     list_dropped_amounts,
@@ -92,6 +92,36 @@ fn plan_that_is_applied_again_leaves_a_wiped_validator_incomplete() {
     chain.wipe_disks(&chain.list_nodes(RoleKind::Verifier));
     chain.run_command("recover apply --plan recovery-2");
     assert!(marker_path.exists());
+}
+
+#[test]
+fn shard_resumes_if_its_replicas_entered_the_epoch_before_the_plan_was_applied() {
+    let chain = Chain::start(ChainSpec {
+        verifiers_per_validator: 2,
+        ..ChainSpec::for_test_chain(39, 2, 1)
+    });
+    let [payer, payee] = [0, 1].map(|shard| chain.find_account(ShardId(shard)));
+    archive_payment(&chain, 1);
+    chain.supervisor().stop_all().unwrap();
+    let sources = chain.inspect_sources();
+    let parent_height = sources["branches"][0]["tip"]["height"].as_u64().unwrap();
+    chain.run_command("recover resume");
+    // Like a process that missed the plan, these have no state of the new epoch.
+    let late_nodes = chain.list_replicas(ShardId(0));
+    chain.wipe_disks(&late_nodes);
+    chain.supervisor().start_all().unwrap();
+    wait_until("the replicas have logged a block of epoch 2", || {
+        late_nodes.iter().all(|node| {
+            let address = &chain.deployment().topology.nodes[node.index()].admin_address;
+            (AdminClient::new(TIMEOUT).get_status(address))
+                .is_ok_and(|status| status.master_height > parent_height + 2)
+        })
+    });
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover apply --plan recovery-2");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 20);
+    chain.assert_credits(payee, &[1, 20]);
 }
 
 #[test]

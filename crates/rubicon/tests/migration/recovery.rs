@@ -1,0 +1,21 @@
+//! Recoveries of a chain of 0.3.0 that has not migrated.
+
+use crate::{
+    Fixture,
+    common::{create_command, run_command},
+};
+
+#[test]
+fn recovery_does_not_ignore_an_index_of_0_3_0() {
+    let fixture = Fixture::unpack("0.3.0");
+    let arguments = "recover inspect --deployment chain --no-archive";
+    let output = create_command(fixture.directory(), arguments)
+        .output()
+        .unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && error.contains("is an index of release 0.3.0"),
+        "{error}"
+    );
+    run_command(fixture.directory(), &format!("{arguments} --no-indexer"));
+}
