@@ -6,7 +6,7 @@ use parking_lot::{Mutex, MutexGuard};
 use rubicon_engine::{Application, ExternalOf, ExternalSummary};
 use rubicon_shard::{
     BlockSpace, Flush, Now,
-    mempool::Mempool,
+    mempool::{Mempool, Rejection},
     window::{BindingLimit, Size},
 };
 use rubicon_types::TICK_MS;
@@ -76,7 +76,14 @@ impl<A: Application> SharedMempool<A> {
         if let Some(engine) = shard.engines.get_engine(space.parent_master_ref) {
             mempool.set_limits(engine.limits());
             mempool.reject_outdated_externals(now, ExternalSummary::new::<A>, |external| {
-                A::exceeds_max_fee(engine.executor(), external)
+                A::exceeds_max_fee(engine.executor(), external).then(|| {
+                    // Clients see a lower fee before blocks apply it, and resend after a gap.
+                    let latest_engine = shard.engines.get_latest_engine();
+                    match A::exceeds_max_fee(latest_engine.executor(), external) {
+                        true => Rejection::FeeTooHigh,
+                        false => Rejection::SequenceGap,
+                    }
+                })
             });
         }
         mempool.limit_block_work(space.external_work);

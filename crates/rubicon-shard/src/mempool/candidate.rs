@@ -36,7 +36,7 @@ pub enum Rejection {
     Unfunded,
     /// It exceeds the limits of a whole block.
     TooLarge,
-    /// The next block's fee exceeds the maximum that it allows.
+    /// The fee exceeds the maximum that it allows.
     FeeTooHigh,
 }
 

@@ -134,12 +134,12 @@ impl<X> Mempool<X> {
         &mut self,
         now: Now,
         summarize_external: impl Fn(&X) -> ExternalSummary,
-        exceeds_max_fee: impl Fn(&X) -> bool,
+        find_fee_rejection: impl Fn(&X) -> Option<Rejection>,
     ) {
         let find_rejection = |mempool: &Self, entry: &ReadyExternal<X>| {
             (!mempool.fits_in_block(entry.size))
                 .then_some(Rejection::TooLarge)
-                .or_else(|| exceeds_max_fee(&entry.external).then_some(Rejection::FeeTooHigh))
+                .or_else(|| find_fee_rejection(&entry.external))
         };
         if (self.ready.iter()).all(|entry| find_rejection(self, entry).is_none()) {
             return;

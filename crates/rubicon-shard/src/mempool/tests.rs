@@ -216,7 +216,7 @@ fn run_with_outdated_external(
     owner.mempool.reject_outdated_externals(
         read_clocks(owner.now_ms),
         |&sequence| create_candidate(1, sequence, 1, sequence).summary,
-        |&sequence| rejection == Rejection::FeeTooHigh && sequence == 5,
+        |&sequence| (rejection == Rejection::FeeTooHigh && sequence == 5).then_some(rejection),
     );
     owner.mempool.set_limits(&original_limits);
     let included = (0..4).flat_map(|_| owner.build_block().0).collect();

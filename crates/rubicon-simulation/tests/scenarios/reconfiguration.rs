@@ -158,3 +158,28 @@ fn mistyped_fee_charges_nothing_to_a_payment_with_max_fee() {
         }
     });
 }
+
+#[test]
+fn payment_that_allows_a_lowered_fee_is_not_refused_for_the_earlier_one() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        change_config(cluster, |config| config.fee = 100).await;
+        cluster.sleep_ms(4 * TICK_MS).await;
+        let mut content = create_content(cluster, 2, 0, 1_000);
+        content.max_fee = Some(2);
+        let payment = sign_content(cluster, 2, &content);
+        change_config(cluster, |config| config.fee = 1).await;
+        let mut statuses = Vec::new();
+        for delay_ms in [100, 2 * TICK_MS] {
+            cluster.sleep_ms(delay_ms).await;
+            let mut session = Session::open(cluster, 100).await;
+            session.submit_payments([payment.as_bytes().clone()]).await;
+            statuses.extend(list_statuses(&session.wait_for_results(cluster).await));
+        }
+        let expected = [
+            (PaymentStatus::Refused, Reason::SequenceGap),
+            (PaymentStatus::Debited, Reason::None),
+        ];
+        assert_eq!(statuses, expected);
+    });
+}
