@@ -37,7 +37,7 @@ although the right answers differ. *Not tried* marks a part that has neither suc
 | Retired keys forge their own epoch | A stored true receipt and a forged one differ in nothing that the verifier holds. New receipts could prove their ancestry, but a verifier must still accept those without; it sets `has_retired_signers`. Such proofs for online answers were *not tried* |
 | A gateway lies to a plain client | A client that verifies nothing cannot tell. The row's part on the credits of old exports is [fixed](known-11-altered-credit.md), and was deleted |
 | A falsified statement or trace | For final blocks, only every block of the shard shows that no entry is omitted, and `rubicon export` verifies those. No promise covers a lying indexer's statement. A hash chain per account in future blocks would be a new feature, and was *not tried* |
-| An export's groups | They follow from the payments and two fixed limits. Recomputing them in the SDK was *not tried* |
+| An export's groups | [Fixed](export-2-regrouped-payments.md), and deleted |
 | An export's `certified_at_ms` | It is a clock reading that no vote signs, so even the master block's value is only a claim |
 | A balance is up to 30 s old | The answer is true of the block that it names. A later block can become final while any answer is in transit, and a shorter limit only refuses more reads under clock skew |
 | A stream that is cut off | A killed process sends nothing, and HTTP/1.0 marks the end of a body by the same close. [Every failure that a gateway survives](known-11-export-that-ends-early.md) ends with an error, and the header names the last block |
@@ -59,6 +59,7 @@ although the right answers differ. *Not tried* marks a part that has neither suc
 | Row | Why it stays |
 |---|---|
 | A bounce rests on an indexer's word | No final hash commits to it, so the only proof is to replay the shard, which one status call may not cost (P10). The result [says so](known-13-bounces-of-version-1.md) |
-| A skipped payment reads `pruned` | That answer is true, and decides nothing. The same entry shows that a proof needs up to 144,000 blocks |
-| An account at sequence 2^64 - 1 | Open; see that entry |
+| A skipped payment reads `pruned` | That answer is true, and decides nothing. The same entry shows that no general proof exists; one for a special case was *not tried* |
+| An account at sequence 2^64 - 1 | Fixed in version 4. The same rule in version 3 would fork it from release 0.5.0 |
+| Old history that counts as a gap | An archive that lost such an object unseen equals one that never had it ([operator2-3](operator2-3-history-of-version-1.md)) |
 | Fees that nobody can collect | That release paid fees to nobody, so no account has lost them, and P7 holds with them as uncollected |

@@ -12,7 +12,7 @@
 - **Later finds.** An independent model broke the first version twice. A replacement whose predecessor's block was lost counted as its sender's first (resends-1), so the first
   must now have the restored account's next number. That also lets a batch be resent. A proposer's fast wall clock omitted every rule (resends-3), so only the parent's time decides (`proposer_with_a_fast_wall_clock_keeps_a_failed_payment_void`).
   That check first read the wrong counter for a key change, and refused its resend (latest-3; `dropped_key_change_is_resent_with_its_own_counter`). That test first passed without the fix, because both counters were equal.
-- **Still open.** A superseded payment can execute *in place of* the one that superseded it. A Byzantine owner can ignore the rules.
+- **Still open.** A superseded payment can execute *in place of* the one that superseded it. A Byzantine owner can ignore the rules (`verifiers_refuse_a_payment_that_a_recovery_made_void` is expected to fail).
 - **Test.** `superseded_payment_stays_void_after_a_recovery` and `resend_repeats_the_dropped_payments_up_to_the_first_failure`.
 
 | Option | Why it was rejected on reading |

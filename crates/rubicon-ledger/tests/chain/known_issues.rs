@@ -1,7 +1,7 @@
 //! Expected failures for the README's known issues.
 
-use rubicon_ledger::{Outcome, Verdict, decide_payment};
-use rubicon_types::{Limits, v1};
+use rubicon_ledger::{Outcome, PaymentContent, Verdict, decide_payment};
+use rubicon_types::{Hash, Limits, Signature, v1};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, get_address, seal};
 
@@ -28,6 +28,46 @@ fn payment_skipped_in_version_1_is_superseded() {
         decide_skipped_payment(v1::EPOCH),
         expected,
         "a payment that version 1 skipped has no verdict"
+    );
+}
+
+/// known-13: only protocol version 4 lets such an account pay with its key sequence.
+#[test]
+#[should_panic(expected = "an account with next_sequence 2^64 - 1 cannot pay")]
+fn account_at_the_last_sequence_can_pay_in_version_3() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    chain.set_epoch(v1::EPOCH);
+    let content = PaymentContent {
+        sequence: u64::MAX - 1,
+        ..chain.create_content(0, create_transfers([(1, 5)]))
+    };
+    chain.submit_content(&content);
+    assert_eq!(chain.run_tick()[0].outcomes[0], u8::from(Outcome::Executed));
+    chain.set_epoch(2);
+    for (sequence, uses_key_sequence) in [(u64::MAX, false), (0, true)] {
+        let content = PaymentContent {
+            sequence,
+            uses_key_sequence,
+            allow_gaps: false,
+            ..content.clone()
+        };
+        let payment = content.seal(&Hash::ZERO, |_| Signature([0; 64])).ok();
+        (chain.shards[0].pool).extend(payment.filter(|payment| payment.is_supported_in(3)));
+    }
+    assert!(
+        (chain.run_tick()[0].outcomes).contains(&u8::from(Outcome::Executed)),
+        "an account with next_sequence 2^64 - 1 cannot pay"
+    );
+}
+
+/// engine-4: a header reserves 64 edges for the senders that their own bounces congest.
+#[test]
+#[should_panic(expected = "bounces throttle only 64 of 100 congested senders")]
+fn bounces_throttle_over_64_congested_senders() {
+    let edge_count = crate::planner::count_bounce_edges(100);
+    assert!(
+        edge_count == 100,
+        "bounces throttle only {edge_count} of 100 congested senders"
     );
 }
 

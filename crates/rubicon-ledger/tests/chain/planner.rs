@@ -325,45 +325,49 @@ fn header_with_the_largest_filters_is_no_larger_than_one_with_full_lists() {
     assert_eq!(decode(&encode(header)).as_ref(), Ok(header));
 }
 
-#[test]
-fn heavier_edges_do_not_displace_the_bounce_edges_of_congested_accounts() {
+/// The bounce edges in the full list of a header, when `sender_count` accounts are congested by
+/// their bounces, and 200 forwarders have heavier edges.
+pub(crate) fn count_bounce_edges(sender_count: usize) -> usize {
     // An account executes 5 messages per block, and the lowest addresses win a tie.
     let limits = Limits {
         account_quota_work: 20,
         max_account_work: 20,
         ..Limits::default()
     };
-    for (sender_count, expected_count) in [(1, 1), (150, Progress::MAX_LISTED / 2)] {
-        let mut chain = Chain::new(1, 1_000, EXECUTOR, &limits);
-        chain.set_epoch(3);
-        let mut accounts = Vec::from_iter(0..1_000);
-        accounts.sort_by_key(|account| get_address(*account));
-        let (forwarders, others) = accounts.split_at(200);
-        let (closed, senders) = (&others[..600], &others[600..][..sender_count]);
-        let (payer, target) = (accounts[998], get_address(accounts[999]));
-        for &account in forwarders {
-            let rule = Action::SetForwarding {
-                target,
-                share_basis_points: 10_000,
-            };
-            chain.submit(account, rule);
-        }
-        (closed.iter()).for_each(|&account| chain.submit(account, Action::Close));
-        chain.run_tick();
-        for (&sender, recipients) in senders.iter().zip(closed.chunks(4)) {
-            (recipients.iter()).for_each(|&account| chain.submit_transfers(sender, account, 5));
-        }
-        chain.run_tick();
-        (forwarders.iter()).for_each(|&account| chain.submit_transfers(payer, account, 5));
-        chain.run_tick();
-        let progress = &chain.run_tick()[0].header.progress;
-        let edges = &progress.forwarding_edges;
-        let bounce_edge_count = edges.iter().filter(|edge| edge.from == edge.to).count();
-        assert_eq!(
-            (edges.len(), bounce_edge_count),
-            (Progress::MAX_LISTED, expected_count)
-        );
+    let mut chain = Chain::new(1, 1_000, EXECUTOR, &limits);
+    chain.set_epoch(3);
+    let mut accounts = Vec::from_iter(0..1_000);
+    accounts.sort_by_key(|account| get_address(*account));
+    let (forwarders, others) = accounts.split_at(200);
+    let (closed, senders) = (&others[..600], &others[600..][..sender_count]);
+    let (payer, target) = (accounts[998], get_address(accounts[999]));
+    for &account in forwarders {
+        let rule = Action::SetForwarding {
+            target,
+            share_basis_points: 10_000,
+        };
+        chain.submit(account, rule);
     }
+    (closed.iter()).for_each(|&account| chain.submit(account, Action::Close));
+    chain.run_tick();
+    for (&sender, recipients) in senders.iter().zip(closed.chunks(4)) {
+        (recipients.iter()).for_each(|&account| chain.submit_transfers(sender, account, 5));
+    }
+    chain.run_tick();
+    (forwarders.iter()).for_each(|&account| chain.submit_transfers(payer, account, 5));
+    chain.run_tick();
+    let progress = &chain.run_tick()[0].header.progress;
+    let edges = &progress.forwarding_edges;
+    assert_eq!(edges.len(), Progress::MAX_LISTED);
+    edges.iter().filter(|edge| edge.from == edge.to).count()
+}
+
+#[test]
+fn heavier_edges_do_not_displace_the_bounce_edges_of_congested_accounts() {
+    assert_eq!(
+        [1, 150].map(count_bounce_edges),
+        [1, Progress::MAX_LISTED / 2]
+    );
 }
 
 #[test]

@@ -244,12 +244,20 @@ fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
 
 /// Stops every node between two master blocks, logs an upgrade's start, and starts them again.
 pub(crate) async fn upgrade_stopped_chain(cluster: &Cluster) {
+    restart_in_next_epoch(cluster, |_| {}).await;
+}
+
+/// Like [`upgrade_stopped_chain`], after `edit_start` has changed the epoch start.
+pub(crate) async fn restart_in_next_epoch(
+    cluster: &Cluster,
+    edit_start: impl FnOnce(&mut EpochStart),
+) {
     let (chain, nodes) = (&cluster.chain, cluster.chain.list_nodes());
     cluster.wait_for_blocks(1, 5_000).await;
     cluster.sleep_ms(TICK_MS / 2).await;
     nodes.iter().for_each(|node| cluster.kill_node(*node));
     let (previous, parent) = (cluster.get_epoch(1), cluster.get_master_state());
-    let start = EpochStart {
+    let mut start = EpochStart {
         previous_id: previous.id,
         reason: StartReason::Migration,
         config: Arc::new(previous.config.create_successor()),
@@ -257,6 +265,7 @@ pub(crate) async fn upgrade_stopped_chain(cluster: &Cluster) {
         parent_hash: parent.block_hash,
         dropped_blocks: Vec::new(),
     };
+    edit_start(&mut start);
     let validators = (0..).zip(chain.list_verifiers(SOURCE));
     let approve = |(index, node)| start.approve(index, &chain.get_signing_key(node));
     let approvals = validators.map(approve).collect();

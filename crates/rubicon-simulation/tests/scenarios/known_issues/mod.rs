@@ -6,6 +6,7 @@ mod clocks;
 mod congestion;
 mod latency;
 mod overload;
+mod recoveries;
 mod restarts;
 mod retention;
 
