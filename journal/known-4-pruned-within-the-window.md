@@ -18,4 +18,4 @@ A collator that has just installed a snapshot still lacks the blocks before it; 
 **Second fix.** Without an archive, only the free space limits those blocks. With one, a collator reads a block of the last three minutes from the archiver, together with its master block.
 The tests are `recent_block_survives_a_load_of_many_budgets` and `recent_block_survives_pruning_beyond_two_budgets`.
 
-**Open.** Without an archive, results still read `pruned` if the disk is nearly full or both collators lose their disks. The archive cannot supply a block whose master block it has reduced, which needs every shard to be idle.
+**Open.** Without an archive, results still read `pruned` if the disk is nearly full or both collators lose their disks.

@@ -263,18 +263,27 @@ impl<A: Application> Admission<A> {
         header: &Header,
         master_height: u64,
     ) -> Result<HeaderEvidence, EvidenceError> {
-        let master = self
-            .context
-            .master
-            .fetch_block(master_height, READ_TIMEOUT)
-            .await;
-        master
-            .and_then(|master| HeaderEvidence::prove(&master, header))
-            .ok_or_else(|| {
-                EvidenceError::Unavailable(format!(
-                    "no reachable node has master block {master_height}"
-                ))
-            })
+        let context = &self.context;
+        let fetch_reduced = context.shard.fetch_reduced_master_block(master_height);
+        let evidence = tokio::select! {
+            biased;
+            master = context.master.fetch_block(master_height, READ_TIMEOUT) => {
+                master.and_then(|master| HeaderEvidence::prove(&master, header))
+            }
+            Some(reduced) = fetch_reduced => {
+                let index = reduced.headers.iter().position(|listed| listed == header);
+                index.and_then(|index| Some(HeaderEvidence {
+                    header: header.clone(),
+                    inclusion: reduced.prove_header(index)?,
+                    finality: reduced.proof.clone(),
+                }))
+            }
+        };
+        evidence.ok_or_else(|| {
+            EvidenceError::Unavailable(format!(
+                "no reachable node has master block {master_height}"
+            ))
+        })
     }
 
     async fn read_block(&self, height: u64) -> Result<Arc<FinalBlock<A>>, EvidenceError> {

@@ -8,7 +8,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    BlockSummary, FinalMasterBlock, Finality, FinalityProof, HeaderProof, MasterState,
+    BlockSummary, FinalMasterBlock, Finality, FinalityProof, FinalityVerifier, HeaderProof,
+    MasterState,
 };
 use rubicon_types::{Hash, Header, ShardId, merkle};
 
@@ -23,7 +24,7 @@ pub(crate) const MASTER_STREAM: &str = "master";
 const PROOF_INTERVAL: u64 = 128;
 
 /// A final master block, verified against the genesis.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ArchivedMasterBlock {
     /// The preimage of the block's hash.
     pub summary: BlockSummary,
@@ -36,6 +37,15 @@ pub struct ArchivedMasterBlock {
 }
 
 impl ArchivedMasterBlock {
+    /// Whether a copy from a peer is reduced, and its proof covers exactly its headers.
+    pub fn verify_reduced(&self, verifier: &FinalityVerifier) -> bool {
+        self.full.is_none()
+            && self.summary.header_count as usize == self.headers.len()
+            && self.summary.headers_root == build_header_tree(&self.headers).root()
+            && self.headers.iter().all(is_idle)
+            && verifier.verify_proof(&self.summary, &self.proof).is_ok()
+    }
+
     /// Proves the header at `index` of [`headers`](Self::headers), if there is one.
     pub fn prove_header(&self, index: usize) -> Option<HeaderProof> {
         self.headers.get(index)?;

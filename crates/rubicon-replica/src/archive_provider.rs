@@ -83,18 +83,20 @@ async fn answer_request<A: Application>(
         }
         Request::ArchivedBlock { shard, height } => {
             let found = log_failure(reader.find_header(shard, height).await)?;
-            let Some((master_block, header)) = found.and_then(|(block, index)| {
-                Some((block.full.clone()?, block.headers[index].clone()))
-            }) else {
+            let Some((master_block, index)) = found else {
                 return Some(encode(&Response::<ArchivedBlock>::Absent));
             };
-            let block = log_failure(reader.read_shard_block(&header).await)??;
+            let block = log_failure(reader.read_shard_block(&master_block.headers[index]).await)??;
             let externals: Vec<&[u8]> = block.externals.iter().map(AsRef::as_ref).collect();
             Some(encode(&Response::Found(ArchivedBlock {
                 master_block,
                 record: block.record.to_vec(),
                 externals: externals.concat(),
             })))
+        }
+        Request::ReducedMasterBlock { height } => {
+            let block = (read_master_block(height).await).filter(|block| block.full.is_none());
+            Some(encode(&block.map_or(Response::Absent, Response::Found)))
         }
         _ => None,
     }

@@ -3,11 +3,12 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rubicon_archive::ArchivedMasterBlock;
 use rubicon_engine::Application;
 use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
-use rubicon_types::{Hash, NodeId};
+use rubicon_types::{Hash, Header, NodeId};
 
 use crate::{
     batch::Batch,
@@ -18,6 +19,7 @@ use crate::{
     peers::FetchError,
     prepared_block::PreparedBlock,
     protocol::{ArchivedBlock, BlockResponse, Request},
+    slices::is_read_from_archive,
 };
 
 /// What a peer sent as the final block `hash`.
@@ -54,7 +56,7 @@ impl<A: Application> BlockStore<A> {
         })
     }
 
-    /// Fetches the final block at `height` from an archiver, and logs its master block.
+    /// Fetches the final block at `height` from an archiver, and logs its master block unless that is reduced.
     async fn fetch_archived_block(
         self: &Arc<Self>,
         height: u64,
@@ -68,15 +70,8 @@ impl<A: Application> BlockStore<A> {
         );
         let fetch = |peer| process.peers.try_request_from(peer, &request);
         let verify = |archived: ArchivedBlock| async move {
-            let master_height = archived.master_block.block.height;
-            if !process.master.is_stored(master_height) {
-                process
-                    .master
-                    .import_block(archived.master_block)
-                    .await
-                    .then_some(())?;
-            }
-            let certified = self.find_final_header(master_height, height).await?;
+            let (header, finality) =
+                (self.verify_archived_header(archived.master_block, height)).await?;
             let shard = self.clone();
             let decode = move || {
                 let externals =
@@ -88,10 +83,10 @@ impl<A: Application> BlockStore<A> {
                 .ok()
             };
             let block = process.runtime.compute(Priority::Service, decode).await?;
-            (block.header == certified.header).then(|| {
+            (block.header == header).then(|| {
                 Arc::new(FinalBlock {
                     block: Arc::new(block),
-                    finality: create_finality(master_height, &certified, 0),
+                    finality,
                 })
             })
         };
@@ -104,6 +99,66 @@ impl<A: Application> BlockStore<A> {
                 fetch,
                 verify,
             )
+            .await
+    }
+
+    /// This shard's header at `height`, if the untrusted `master_block` is final and lists it.
+    async fn verify_archived_header(
+        &self,
+        master_block: Arc<ArchivedMasterBlock>,
+        height: u64,
+    ) -> Option<(Header, Finality)> {
+        let Some(full) = master_block.full.clone() else {
+            let reduced = self.verify_reduced_master_block(master_block).await?;
+            let header = (reduced.headers.iter())
+                .find(|header| (header.shard, header.height) == (self.id, height))?;
+            let finality = Finality {
+                master_height: reduced.summary.height,
+                ..Finality::default()
+            };
+            return Some((header.clone(), finality));
+        };
+        let (master, master_height) = (&self.process.master, full.block.height);
+        if !master.is_stored(master_height) {
+            master.import_block(full).await.then_some(())?;
+        }
+        let certified = self.find_final_header(master_height, height).await?;
+        let finality = create_finality(master_height, &certified, 0);
+        Some((certified.header, finality))
+    }
+
+    /// Returns master block `height` if the replicas may have pruned it, and the archive has it only
+    /// reduced. The log cannot store that form.
+    pub async fn fetch_reduced_master_block(
+        &self,
+        height: u64,
+    ) -> Option<Arc<ArchivedMasterBlock>> {
+        let process = &self.process;
+        if process.master.is_stored(height) || !is_read_from_archive(self, height) {
+            return None;
+        }
+        let request = Request::ReducedMasterBlock { height };
+        let fetch = async |peer| {
+            let block = process.peers.request_from(peer, &request).await?;
+            (self.verify_reduced_master_block(block).await)
+                .filter(|block| block.summary.height == height)
+        };
+        let archivers = process.network.get_topology().list_archivers();
+        (process
+            .peers
+            .fetch_hedged(archivers, BLOCK_HEDGE_DELAY, &fetch))
+        .await
+    }
+
+    async fn verify_reduced_master_block(
+        &self,
+        block: Arc<ArchivedMasterBlock>,
+    ) -> Option<Arc<ArchivedMasterBlock>> {
+        let verifier = self.process.master.finality().clone();
+        let verify = move || block.verify_reduced(&verifier).then_some(block);
+        self.process
+            .runtime
+            .compute(Priority::Service, verify)
             .await
     }
 

@@ -3,6 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
+use rubicon_archive::ArchivedMasterBlock;
 use rubicon_engine::{Application, Engine, ShardState};
 use rubicon_runtime::Priority;
 use rubicon_shard::MissingSlice;
@@ -105,6 +106,14 @@ impl<A: Application> ShardHandle<A> {
     pub async fn read_final_block(&self, height: u64) -> Result<Arc<FinalBlock<A>>, ReadError> {
         self.chain.blocks.wait_for_height(height).await;
         self.chain.blocks.read_final_block(height).await
+    }
+
+    /// Returns master block `height` from an archiver, if the log lacks it and the archive has reduced it.
+    pub async fn fetch_reduced_master_block(
+        &self,
+        height: u64,
+    ) -> Option<Arc<ArchivedMasterBlock>> {
+        self.chain.blocks.fetch_reduced_master_block(height).await
     }
 
     /// Returns the final block at `height` with its encoded trace, derived without execution.

@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use rubicon_archive::ArchivedMasterBlock;
 pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
-use rubicon_master::{FinalMasterBlock, OwnerFault, Vote};
+use rubicon_master::{OwnerFault, Vote};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
 
@@ -82,6 +83,11 @@ pub enum Request {
         /// The height.
         height: u64,
     },
+    /// A master block of which the archive has only the idle headers, from an archiver: [`ArchivedMasterBlock`].
+    ReducedMasterBlock {
+        /// The height.
+        height: u64,
+    },
 }
 
 /// The first bytes of a batch's hash. A collision only costs another request.
@@ -130,7 +136,7 @@ pub struct BlockResponse {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ArchivedBlock {
     /// The master block that made the block final.
-    pub master_block: Arc<FinalMasterBlock>,
+    pub master_block: Arc<ArchivedMasterBlock>,
     /// The commit record.
     pub record: Vec<u8>,
     /// The concatenated externals.

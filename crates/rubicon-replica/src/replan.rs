@@ -111,7 +111,13 @@ async fn load_old_segment<A: Application>(
     let get_complete_height = || inbound.get_view().complete_master_height;
     let is_archived = slices::is_read_from_archive(shard, master_height);
     if is_archived {
-        restore_master_block(&shard.process, std::iter::once(master_height)).await;
+        tokio::select! {
+            biased;
+            Some(_) = restore_master_block(&shard.process, std::iter::once(master_height)) => {}
+            // An idle block emits no message.
+            Some(_) = shard.fetch_reduced_master_block(master_height) => return Ok(Segment::default()),
+            else => {}
+        }
     }
     let is_pruned = async {
         let complete_height = get_complete_height();

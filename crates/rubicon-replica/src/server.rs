@@ -176,7 +176,9 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 };
                 encode_response(read_blocks.await)
             }
-            Request::ArchivedSlice { .. } | Request::ArchivedBlock { .. } => None,
+            Request::ArchivedSlice { .. }
+            | Request::ArchivedBlock { .. }
+            | Request::ReducedMasterBlock { .. } => None,
         };
         let Some(response) = response else { return };
         let byte_count = response.len() + self.service_lookup_count * LOOKUP_COST_BYTES;

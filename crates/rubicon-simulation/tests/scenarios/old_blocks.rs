@@ -1,5 +1,6 @@
 //! Reading blocks that some replicas have pruned.
 
+use rubicon_archive::ArchivedMasterBlock;
 use rubicon_network::Channel;
 use rubicon_replica::{ReadError, protocol::Request};
 use rubicon_simulation::{
@@ -138,6 +139,38 @@ fn recent_block_is_traced_with_slices_from_the_archive() {
             credit_count += final_block.block.header.internal_count;
         }
         assert!(credit_count > 0);
+    });
+}
+
+#[test]
+fn idle_blocks_are_read_and_traced_from_the_archive() {
+    let directory = ArchiveDirectory::new();
+    let parameters = ChainParameters {
+        history_roles: vec![Role::Archiver { shards: None }],
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(16, 20_000).await;
+        let last_idle_height = cluster.get_height(SOURCE);
+        warm_up(cluster, Traffic::default()).await;
+        cluster.sleep_ms(80_000).await;
+        let owner = cluster.get_owner(SOURCE);
+        let (replica, mut reduced) = (cluster.get_replica(owner, SOURCE).unwrap(), None);
+        for height in 2..last_idle_height + 3 {
+            let (block, _) = replica.trace_block(height).await.unwrap();
+            let fetch = replica.fetch_reduced_master_block(block.finality.master_height);
+            reduced = fetch.await.or(reduced);
+        }
+
+        let reduced = reduced.expect("the archive has reduced a master block");
+        let mut forgeries = [0, 1, 2].map(|_| ArchivedMasterBlock::clone(&reduced));
+        forgeries[0].headers.pop();
+        forgeries[1].headers[0].chain_time_ms += 1;
+        forgeries[2].summary.height += 1;
+        let verifier = cluster.get_node(owner).unwrap().master.finality().clone();
+        assert!(!(forgeries.iter()).any(|forgery| forgery.verify_reduced(&verifier)));
     });
 }
 
