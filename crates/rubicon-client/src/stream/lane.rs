@@ -10,7 +10,7 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 use tokio_stream::wrappers::ReceiverStream;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::{
     Batch, Capacity, StreamOptions, pacing::compute_request_delay, prover::Answers,
@@ -71,6 +71,9 @@ impl Lane {
                     () = client.wait_for_route_change(&route) => self.backoff = Backoff::default(),
                     outcome = self.run_call(stub) => if let Err(status) = outcome {
                         tracing::debug!(shard = %self.shard, url = route.server.url, %status, "submission stream failed");
+                        if status.code() == Code::DeadlineExceeded {
+                            self.queue.reduce_request_size();
+                        }
                         self.backoff.wait().await;
                     },
                 }

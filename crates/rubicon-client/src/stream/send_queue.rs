@@ -21,6 +21,8 @@ use super::{
 use crate::proto::{PaymentResult, PaymentStatus, Reason, SubmitRequest, WaitLevel};
 
 const MAX_REQUEST_PAYLOAD_BYTES: usize = 256 << 10;
+/// Each reduction divides the size of requests by four.
+const MAX_SIZE_REDUCTIONS: u32 = 3;
 /// A round resends at least this many of one sender's held payments.
 const MIN_ROUND_PAYMENTS: usize = 64;
 
@@ -78,6 +80,7 @@ pub struct SendQueue {
     /// The senders with a payment that is held or was resent in the last round.
     senders: HashMap<Address, Sender>,
     held_count: usize,
+    size_reduction_count: u32,
 }
 
 impl SendQueue {
@@ -106,6 +109,9 @@ impl SendQueue {
 
     /// Appends `submission`. With `is_retained`, it is resent whenever it is refused for load.
     pub fn push_submission(&mut self, submission: Submission, is_retained: bool) {
+        if self.size_reduction_count > 0 && self.is_empty() {
+            self.size_reduction_count = 0;
+        }
         let mut entry = Entry {
             submission,
             serial: self.next_serial,
@@ -142,6 +148,12 @@ impl SendQueue {
             .sort_by_key(|entry| entry.serial);
     }
 
+    /// Makes requests smaller until every payment has had its result. Call it after a server has ended
+    /// a call because a request arrived too slowly.
+    pub fn reduce_request_size(&mut self) {
+        self.size_reduction_count = MAX_SIZE_REDUCTIONS.min(self.size_reduction_count + 1);
+    }
+
     /// Queues held payments for resending.
     pub fn start_round(&mut self) {
         self.senders.retain(|_, sender| !sender.held.is_empty());
@@ -167,7 +179,7 @@ impl SendQueue {
             ..SubmitRequest::default()
         };
         let mut byte_count = 0;
-        while byte_count < MAX_REQUEST_PAYLOAD_BYTES
+        while byte_count < MAX_REQUEST_PAYLOAD_BYTES >> (2 * self.size_reduction_count)
             && let Some(mut entry) = self.take_sendable()
         {
             let index = self.predecessors.lock_index();

@@ -104,6 +104,25 @@ async fn failed_stream_is_reopened_and_stray_results_are_ignored() {
 }
 
 #[tokio::test]
+async fn request_that_arrives_too_slowly_is_resent_in_smaller_ones() {
+    let (chain_info, [owner, _]) = start_collators();
+    let client = Client::from_chain_info(chain_info).unwrap();
+    let (mut sender, _receiver) = client.open_stream(StreamOptions::default());
+    sender.send(create_submissions([1; 4096])).await.unwrap();
+    let mut payment_counts = Vec::new();
+    for _ in 0..2 {
+        let (mut requests, responder) = owner.submissions.accept_call().await;
+        // It reads whole requests.
+        payment_counts.push(read_payments(&mut requests, 1).await.len());
+        (responder.send(Err(Status::deadline_exceeded("too slow")))).unwrap();
+    }
+    assert!(
+        payment_counts[1] < payment_counts[0] / 2,
+        "{payment_counts:?}"
+    );
+}
+
+#[tokio::test]
 async fn sender_waits_at_the_limit_until_results_are_read() {
     let (chain_info, [owner, _]) = start_collators();
     let client = Client::from_chain_info(chain_info).unwrap();
