@@ -8,7 +8,7 @@ use std::{
 use bytes::Bytes;
 use futures::TryStreamExt;
 use rubicon_master::MasterState;
-use rubicon_types::{ApprovedEpochStart, EpochStart};
+use rubicon_types::{ApprovedEpochStart, EpochStart, StartReason};
 
 use crate::{
     Archive, ArchiveError, Result,
@@ -42,7 +42,7 @@ fn parse_epoch(name: &str) -> Option<u32> {
 impl Archive {
     /// Copies the blocks, snapshots and epoch starts of `backup`, and then each progress marker that
     /// is missing or older here. It writes nothing if `backup` holds another branch than the kept one, or a start
-    /// that would drop blocks which only this archive has, unless that is among `applied_starts`.
+    /// that the chain may not have taken, unless that is among `applied_starts`.
     /// An object whose name or heights are taken here gets a unique name. Idempotent.
     pub async fn restore_backup(
         &self,
@@ -105,13 +105,13 @@ impl Archive {
         }
     }
 
-    /// Fails if `start` would drop the newest block of this archive, and `backup` lacks that block.
-    /// The chain may then have continued without `start`.
+    /// Fails if the chain of this archive may have continued without `start`: if that is a recovery's,
+    /// or would drop the newest block of this archive and `backup` lacks that block.
     async fn check_added_start(&self, backup: &Self, start: &EpochStart) -> Result<()> {
         let Some((epoch, tip)) = self.read_newest_state().await? else {
             return Ok(());
         };
-        if tip.config.epoch >= start.config.epoch || tip.height <= start.parent_height {
+        if tip.config.epoch >= start.config.epoch {
             return Ok(());
         }
         let reader = StreamReader::new(
@@ -119,12 +119,15 @@ impl Archive {
             Default::default(),
         );
         let select = |object: &Arc<MasterObject>| object.get_block(tip.height);
-        if ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some() {
+        if start.reason != StartReason::Recovery
+            && (tip.height <= start.parent_height
+                || ignore_invalid(reader.find_entry(tip.height, select).await)?.is_some())
+        {
             return Ok(());
         }
         Err(ArchiveError::Conflict(format!(
-            "the backup's epoch {} starts after master block {}, but epoch {} of the archive continues \
-             to {} and this machine has not applied that start, so nothing was restored. \
+            "the backup's epoch {} starts after master block {}, but the archive ends in epoch {} \
+             at {} and this machine has not applied that start, so nothing was restored. \
              If the chain has not taken it, use a backup from before it. Otherwise restore this backup first, into an empty archive",
             start.config.epoch, start.parent_height, tip.config.epoch, tip.height
         )))

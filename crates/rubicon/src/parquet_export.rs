@@ -19,6 +19,7 @@ use rubicon_client::json::format_reference;
 use rubicon_indexer::{ArchiveScanner, BlockMessages, MessageRow};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_node::{NodeConfig, read_genesis};
+use rubicon_recovery::read_applied_starts;
 use rubicon_types::{Hash, Header, ShardId, ShardSet};
 
 use crate::output::format_time;
@@ -127,7 +128,16 @@ async fn open_scanner(
         .context("--config has no [archive] table; expected an archiver's config.toml")?;
     let archive = Archive::open(&archive_config, chain_id)?;
     let reader = ArchiveReader::new(PaymentsApplication, archive, Arc::new(genesis));
-    let scanner = ArchiveScanner::open(reader, shards, heights).await?;
+    let scanner = ArchiveScanner::open(reader.clone(), shards, heights).await?;
+    let archived_starts = reader.verifier().list_epoch_starts();
+    for applied in read_applied_starts(&config.genesis_file.with_file_name(""))? {
+        ensure!(
+            (archived_starts.iter()).any(|archived| archived.start == applied.start),
+            "the archive lacks the start of epoch {}, which `recover` has applied on this machine, so it may hold dropped blocks; \
+             start an archiver, and wait until it is ready. If the chain has not taken that start, delete approvals/applied_starts.json",
+            applied.start.config.epoch
+        );
+    }
     ensure!(
         scanner.get_last_master_height() > 0,
         "the archive of chain {chain_id} has no progress marker for a selected shard"

@@ -230,8 +230,9 @@ async fn backup_of_another_branch_is_refused() {
 
 #[tokio::test]
 async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had() {
+    // The live chain can be ahead of its archive, so a shorter archive does not vouch for the recovery.
     // The recovery keeps 4 blocks, and the backup has 6.
-    for (archived_count, is_accepted) in [(0, true), (3, true), (6, true), (9, false)] {
+    for (archived_count, is_accepted) in [(0, true), (3, false), (6, false), (9, false)] {
         let [backup, live] = [(); 2].map(|()| create_reader());
         let blocks = extend_chain(
             backup.verifier(),
@@ -248,7 +249,24 @@ async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had()
         let result = live.archive().restore_backup(backup.archive(), &[]).await;
         assert_eq!(result.is_ok(), is_accepted, "{result:?}");
         let tip = live.read_tip(false).await.unwrap().unwrap();
-        assert_eq!(tip.summary.height, if is_accepted { 4 } else { 9 });
+        assert_eq!(
+            tip.summary.height,
+            if is_accepted {
+                4
+            } else {
+                archived_count as u64
+            }
+        );
+        let applied_starts = backup.verifier().list_epoch_starts();
+        (live
+            .archive()
+            .restore_backup(backup.archive(), &applied_starts)
+            .await)
+            .unwrap();
+        assert_eq!(
+            live.read_tip(false).await.unwrap().unwrap().summary.height,
+            4
+        );
     }
 }
 

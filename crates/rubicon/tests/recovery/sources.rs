@@ -361,3 +361,25 @@ fn fork_that_only_an_indexer_has_seen_is_reported() {
     );
     chain.assert_refusal("recover resume", "the chain has forked");
 }
+
+#[test]
+fn export_refuses_an_archive_that_lacks_an_applied_recovery() {
+    const EXPORT: &str = "export --parquet rows.parquet --config nodes/archiver-0/config.toml";
+    let (chain, payer, payee) = crate::known_issues::start_chain(41);
+    let replicas = chain.list_all_replicas();
+    chain.back_up_disks(&replicas);
+    chain.settle_payment(payer, payee, 5000);
+    wait_until("both payments are archived", || {
+        crate::known_issues::is_successful(&chain, EXPORT)
+            && chain.run_command(EXPORT).contains("wrote 4 rows")
+    });
+    chain.supervisor().stop_all().unwrap();
+    chain.restore_disks(&replicas);
+    chain.run_command("recover resume --no-archive --no-indexer");
+    chain.assert_refusal(EXPORT, "lacks the start of epoch 2");
+    chain.start_all();
+    wait_until("the dropped payment is hidden", || {
+        crate::known_issues::is_successful(&chain, EXPORT)
+            && chain.run_command(EXPORT).contains("wrote 2 rows")
+    });
+}
