@@ -6,7 +6,8 @@
 
 **Cause.** Readiness required snapshots after a loss, but not the messages in flight.
 
-**Fix.** It also waits for a checkpoint in which every shard has read past the last skipped block. A restart of the archiver forgets that height.
+**Fix.** It also waits for a checkpoint in which every shard has read past the last skipped block. The archive records that height, because the first fix forgot it at a restart
+(`archiver_stays_unready_across_a_restart_while_a_backlog_needs_lost_blocks`). A loss that a scrubber finds counts too. An empty archive is not ready before a validator has answered.
 
 **Cost.** After a loss, the archiver is unready for as long as such a backlog lasts.
 

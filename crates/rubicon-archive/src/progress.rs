@@ -9,6 +9,7 @@ use rubicon_types::{Hash, ShardId, ShardSet, StartReason};
 
 use crate::{
     Archive, ArchiveError, ArchiveReader, Result, error::ignore_invalid, object::encode_object,
+    stream::format_epoch_directory,
 };
 
 const DIRECTORY: &str = "progress";
@@ -61,7 +62,26 @@ impl ArchiveProgress {
     }
 }
 
+fn format_skipped_directory(epoch: u32) -> String {
+    format!("{}/skipped", format_epoch_directory(epoch))
+}
+
 impl Archive {
+    /// Records that a shard's backlog needs skipped blocks below master height `end_height`.
+    pub(crate) async fn write_skipped_height(&self, epoch: u32, end_height: u64) -> Result<()> {
+        let name = format!("{}/{end_height:012}", format_skipped_directory(epoch));
+        self.create_object(&name, encode_object(&()))
+            .await
+            .map(drop)
+    }
+
+    /// The highest `end_height` of [`Self::write_skipped_height`], or 0.
+    pub(crate) async fn read_skipped_height(&self, epoch: u32) -> Result<u64> {
+        let names = self.list_objects(&format_skipped_directory(epoch)).await?;
+        let heights = names.iter().filter_map(|name| name.parse().ok());
+        Ok(heights.max().unwrap_or(0))
+    }
+
     pub(crate) async fn read_marker(&self, archiver_name: &str) -> Result<Option<ArchiveProgress>> {
         self.read_value(&format!("{DIRECTORY}/{archiver_name}"))
             .await

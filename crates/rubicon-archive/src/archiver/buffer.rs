@@ -1,6 +1,6 @@
 //! The verified blocks that wait to be written, and when to write them. This module has no I/O.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_master::{BlockSummary, MasterState};
@@ -29,8 +29,8 @@ pub(super) struct FetchedBlocks {
     pub master_block: Arc<ArchivedMasterBlock>,
     /// The shard, height and encoding of each block. A lost one has no encoding.
     pub shard_blocks: Vec<(ShardId, u64, Option<Bytes>)>,
-    /// Whether one of those, or a master block just before this one, is lost.
-    pub has_loss: bool,
+    /// The heights of the lost master blocks just before this one, and its own if a shard block is lost.
+    pub lost_heights: Range<u64>,
 }
 
 pub(super) struct Buffer {

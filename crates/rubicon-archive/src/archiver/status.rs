@@ -33,9 +33,9 @@ pub(super) struct Status {
     pub scrub_failures: BTreeMap<Scope, ArchiveError>,
     /// The shards for which a scrubber has found no usable snapshot.
     pub due_snapshots: BTreeSet<ShardId>,
-    /// The master height after the last one of which this run has skipped a block.
+    /// The master height after the last one of which the writer has skipped a block.
     pub skipped_end_height: u64,
-    /// The oldest master height that a shard has not read, in the last checkpoint that this run wrote.
+    /// The oldest master height that a shard has not read, in the archive's last checkpoint.
     pub retain_from_height: u64,
     /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
     lost_heights: Vec<Range<u64>>,
@@ -49,12 +49,21 @@ impl Status {
     /// Like [`Self::check_health`], and also fails until the archive can restore each shard.
     pub fn check_readiness(&self) -> Result<(), String> {
         self.check_health()?;
+        if self
+            .get_archived_height()
+            .max(self.fetched_height)
+            .max(self.tip_height)
+            == 0
+        {
+            return Err("the archive is empty, and no validator has answered".into());
+        }
+        let lost_end_height = self.skipped_end_height.max(self.get_lost_end_height());
         let mut shards = (self.progress.iter()).flat_map(ArchiveProgress::iter_unrestorable_shards);
         match shards.next().or(self.due_snapshots.first().copied()) {
             Some(shard) => Err(format!("the archive needs a new snapshot of shard {shard}")),
-            None if self.retain_from_height < self.skipped_end_height => Err(format!(
-                "the archive lacks blocks below master height {}, and a shard's backlog starts at {}",
-                self.skipped_end_height, self.retain_from_height
+            None if self.retain_from_height < lost_end_height => Err(format!(
+                "the archive lacks blocks below master height {lost_end_height}, and a shard's backlog starts at {}",
+                self.retain_from_height
             )),
             None => Ok(()),
         }

@@ -14,7 +14,9 @@ use super::{
     buffer::{Buffer, FetchedBlocks},
 };
 use crate::{
-    ArchiveError, ArchivedMasterBlock, History, Result, is_idle,
+    ArchiveError, ArchivedMasterBlock, History, Result,
+    abandoned::read_nearest_state,
+    is_idle,
     master_blocks::{FullEntry, MASTER_STREAM},
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
@@ -88,6 +90,8 @@ pub(super) struct EpochWriter<'a, A> {
     block_writer: BlockWriter,
     /// Whether `block_writer` knows how far the chain was when this writer started.
     has_refill_heights: bool,
+    /// Whether the buffer has skipped a block.
+    has_unrecorded_loss: bool,
     /// The state after the last buffered master block, or after a later one.
     state: Option<Arc<MasterState>>,
     /// The master height of each written snapshot that is unusable until that block is archived.
@@ -124,8 +128,18 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                 }
             }
         }
+        let archive = reader.archive();
+        let skipped_end_height = archive.read_skipped_height(progress.epoch).await?;
+        let directories = archive.list_master_directories(progress.epoch).await?;
+        let checkpoint = read_nearest_state(&directories, progress.master_height).await?;
+        archiver.status.send_modify(|status| {
+            status.skipped_end_height = skipped_end_height;
+            status.retain_from_height =
+                checkpoint.map_or(0, |state| state.retain_from_master_height());
+        });
         archiver.write_marker(lock, &progress).await?;
         Ok(Self {
+            has_unrecorded_loss: false,
             archiver,
             block_writer: BlockWriter::new(archiver, progress.epoch),
             has_refill_heights: false,
@@ -180,9 +194,10 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                     self.block_writer.set_refill_heights(tip.as_deref());
                     self.has_refill_heights = tip.is_some();
                 }
-                let has_loss = fetched.has_loss;
+                let lost_heights = fetched.lost_heights.clone();
                 self.buffer.push_blocks(fetched, runtime.monotonic_us())?;
-                if has_loss {
+                if !lost_heights.is_empty() {
+                    self.has_unrecorded_loss = true;
                     // A snapshot from before a lost block does not lead to the current state.
                     (self.pending_snapshots)
                         .retain(|_, height| *height >= master_block.summary.height);
@@ -190,6 +205,12 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                     status.send_modify(|status| {
                         status.due_snapshots.extend(shards);
                         status.skipped_end_height = master_block.summary.height + 1;
+                        // The scrubbers then search for these blocks without failing readiness.
+                        let lost =
+                            lost_heights.start.max(history.get_v1_end_height())..lost_heights.end;
+                        if !lost.is_empty() {
+                            status.set_lost_heights(&lost, std::slice::from_ref(&lost));
+                        }
                     });
                 }
                 self.archiver.witness_block(Some(&master_block));
@@ -267,14 +288,21 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             height > master_height
         });
         let (archiver, progress) = (self.archiver, self.buffer.progress.clone());
+        let checkpoint = (self.buffer.master_entries.last()).and_then(|entry| entry.state.as_ref());
+        let retain_from_height = checkpoint.map(|state| state.retain_from_master_height());
+        let skipped_end_height = archiver.status.borrow().skipped_end_height;
+        if std::mem::take(&mut self.has_unrecorded_loss)
+            && retain_from_height < Some(skipped_end_height)
+        {
+            (archiver.history.archive())
+                .write_skipped_height(progress.epoch, skipped_end_height)
+                .await?;
+        }
         let lock = archiver.check_marker().await?;
         self.check_continuity()?;
         archiver.write_marker(lock, &progress).await?;
-        let checkpoint = (self.buffer.master_entries.last()).and_then(|entry| entry.state.as_ref());
         (archiver.status).send_modify(|status| {
-            if let Some(state) = checkpoint {
-                status.retain_from_height = state.retain_from_master_height();
-            }
+            status.retain_from_height = retain_from_height.unwrap_or(status.retain_from_height);
             status
                 .due_snapshots
                 .retain(|shard| !usable_shards.contains(shard))
@@ -374,14 +402,12 @@ async fn fetch_blocks<A: Application>(
         .filter(|(.., bytes)| bytes.is_none())
         .count();
     let end_height = master_block.summary.height;
-    let lost_count = end_height - height + lost_shard_count as u64;
     let v1_heights = height..end_height.min(history.get_v1_end_height()).max(height);
     if !v1_heights.is_empty() {
         tracing::warn!(master_heights = ?v1_heights, "no replica that answers has these blocks of release 0.3.0; the archive skips them");
     }
     // Only a scrubber can tell whether a block of protocol version 1 has a trace, or was ever archived.
-    let has_loss = lost_count > 0;
-    let lost_count = lost_count - (v1_heights.end - height);
+    let lost_count = end_height - v1_heights.end + lost_shard_count as u64;
     if lost_count > 0 && !history.is_v1_height(end_height) {
         metrics::counter!("rubicon_archiver_lost_blocks_total").increment(lost_count);
         tracing::error!(
@@ -393,6 +419,6 @@ async fn fetch_blocks<A: Application>(
     FetchedBlocks {
         master_block,
         shard_blocks,
-        has_loss,
+        lost_heights: height..end_height + u64::from(lost_shard_count > 0),
     }
 }

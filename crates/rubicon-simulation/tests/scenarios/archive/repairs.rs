@@ -307,6 +307,60 @@ fn refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state() 
 }
 
 #[test]
+fn archiver_stays_unready_across_a_restart_while_a_backlog_needs_lost_blocks() {
+    let [destroyed_directory, directory] = [(); 2].map(|()| ArchiveDirectory::new());
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        destroyed_directory.start_archiver(cluster, 0);
+        start_traffic(cluster).await;
+        let collators = cluster.chain.list_collators(crate::DESTINATION);
+        collators.iter().for_each(|node| cluster.kill_node(*node));
+        cluster.sleep_ms(5_000).await;
+        for node in cluster.chain.list_nodes() {
+            if let Some(segment) = cluster
+                .get_node(node)
+                .map(|node| node.store.current_segment())
+            {
+                let is_pruned = || super::get_first_segment(cluster, node) > segment;
+                (cluster.wait_until("the log is pruned", 200_000, is_pruned)).await;
+            }
+        }
+        cluster.stop_traffic();
+        let archiver = directory.start_archiver(cluster, 0);
+        // The stopped collators may hold the blocks, so the archiver first waits 10 minutes for them.
+        let awaits_backlog =
+            || (archiver.check_readiness()).is_err_and(|reason| reason.contains("backlog"));
+        (cluster.wait_until("only the backlog remains", 700_000, awaits_backlog)).await;
+
+        let archiver = directory.start_archiver(cluster, 0);
+        for _ in 0..3_000 {
+            assert!(archiver.check_readiness().is_err());
+            cluster.sleep_ms(10).await;
+        }
+        collators.iter().for_each(|node| cluster.start_node(*node));
+        let is_ready = || archiver.check_readiness().is_ok();
+        (cluster.wait_until("the archiver is ready", 120_000, is_ready)).await;
+        assert_states_restore(&directory.create_reader(cluster)).await;
+    });
+}
+
+#[test]
+fn empty_archive_is_not_ready_before_a_validator_has_answered() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_unpruned_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        cluster.set_filter(|delivery| {
+            (delivery.channel != Channel::History).then_some(delivery.payload)
+        });
+        let archiver = directory.start_archiver(cluster, 0);
+        cluster.sleep_ms(1_000).await;
+        assert!(archiver.check_readiness().is_err());
+        cluster.clear_filter();
+        let is_ready = || archiver.check_readiness().is_ok();
+        (cluster.wait_until("the archiver is ready", 20_000, is_ready)).await;
+    });
+}
+
+#[test]
 fn damaged_object_is_repaired_from_its_unique_copy() {
     let directory = ArchiveDirectory::new();
     run_scenario(2, create_unpruned_parameters(), async |cluster| {
