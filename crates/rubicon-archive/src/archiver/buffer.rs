@@ -163,6 +163,11 @@ impl Buffer {
     pub fn request_snapshot(&mut self, shard: ShardId, now_us: MonotonicUs) {
         let progress = self.progress.shards.entry(shard).or_default();
         progress.replay_message_count = None;
+        self.request_write(now_us);
+    }
+
+    /// Makes the buffer due soon, even if the chain is idle.
+    pub fn request_write(&mut self, now_us: MonotonicUs) {
         self.deadline_us.get_or_insert(now_us + MAX_DELAY_US);
     }
 

@@ -182,6 +182,8 @@ impl<'a, A: Application> EpochWriter<'a, A> {
                     self.buffer.check_parent(&master_block.summary)?;
                     written_epoch = master_block.summary.epoch;
                     self.write_blocks().await?;
+                    // A marker in the new epoch shows the status that this archiver can follow it.
+                    self.buffer.request_write(runtime.monotonic_us());
                     (history
                         .reader()
                         .write_epoch_starts(master_block.summary.height))

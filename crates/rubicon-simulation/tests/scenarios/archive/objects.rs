@@ -304,3 +304,25 @@ fn idle_new_chain_resumes_after_a_long_stop() {
             .await;
     });
 }
+
+#[test]
+fn first_block_of_an_epoch_is_archived_within_seconds() {
+    let directory = ArchiveDirectory::new();
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        directory.start_archiver(cluster, 0);
+        cluster.wait_for_blocks(20, 20_000).await;
+        crate::epochs::change_epoch(
+            cluster,
+            &[rubicon_simulation::MemberChange::RotateCommittees],
+        )
+        .await;
+        cluster.sleep_ms(10_000).await;
+        let reader = directory.create_reader(cluster);
+        let heights = reader.read_progress().await.unwrap();
+        let epoch = reader.verifier().latest_epoch();
+        assert!(
+            epoch.parent_height >= 20 && heights[0] > epoch.parent_height,
+            "{heights:?}"
+        );
+    });
+}
