@@ -15,8 +15,9 @@ that an upgrade drops is evidence. A halted validator answers a comparison with 
 
 **Two starts.** If both branches had started an epoch, neither could verify the other's blocks. A validator now fetches the starts of an archiver or indexer whose conflicting block does not verify.
 The evidence carries the other branch's starts and one of its final blocks, because a plan can be approved and then abandoned. A later recovery resolves it. Only the validators' side halts.
+A validator whose latest start is no recovery also asks a random collator for its starts and head, every 8 s (`collator_halts_a_fork_with_two_starts`).
 
 **Open.** A member that joined on the original branch cannot connect to the fork, whose peers accept an unknown key only while they are stalled
-(`joined_member_halts_a_running_fork` is expected to fail, and `joined_member_halts_a_stalled_fork` passes). Collators are not compared across two starts (`collator_halts_a_fork_with_two_starts` is expected to fail).
+(`joined_member_halts_a_running_fork` is expected to fail, and `joined_member_halts_a_stalled_fork` passes).
 
 **Tests.** `archiver_halts_a_fork_that_has_started_its_own_epoch`, `two_starts_of_one_epoch_are_a_fork_once_the_other_has_a_final_block`, `archiver_that_knows_a_later_epoch_halts_the_fork` and `collator_that_knows_a_later_epoch_halts_the_fork`.

@@ -253,7 +253,10 @@ async fn poll_unlisted_peers(chain: Arc<Chain>) {
 }
 
 /// Selects another process whose role satisfies `is_candidate`, preferring a reachable one.
-fn select_peer(chain: &CommittedChain, is_candidate: impl Fn(Role) -> bool) -> Option<NodeId> {
+pub(crate) fn select_peer(
+    chain: &CommittedChain,
+    is_candidate: impl Fn(Role) -> bool,
+) -> Option<NodeId> {
     let network = &chain.network;
     let mut peers: Vec<_> = (network.get_topology().iter_all())
         .filter(|(id, entry, _)| *id != network.local_id() && is_candidate(entry.role))

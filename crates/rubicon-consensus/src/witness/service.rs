@@ -1,6 +1,6 @@
 //! The reports of a follower, and a validator's comparisons with the blocks of witnesses.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{ForkEvidence, ProvenBlock};
 use rubicon_network::{Channel, Network, Requests};
@@ -8,7 +8,14 @@ use rubicon_runtime::Priority;
 use rubicon_types::{NodeId, Role, StartReason, decode, encode};
 
 use super::message::{Comparison, WitnessReport, fetch_report};
-use crate::{ancestry::read_ancestor, chain::Chain, epochs::install_epoch_starts, machine::Event};
+use crate::{
+    ancestry::read_ancestor,
+    chain::Chain,
+    epochs::{install_epoch_starts, select_peer},
+    machine::Event,
+};
+
+const START_COMPARISON_INTERVAL: Duration = Duration::from_secs(8);
 
 /// Answers the validators. A request is refused while `create_report` returns `None`.
 pub(super) async fn serve_reports(
@@ -53,6 +60,7 @@ pub(crate) fn start_reporting(chain: &Arc<Chain>) {
 pub(crate) fn start_comparing(chain: &Arc<Chain>) {
     let mut requests = chain.node.network.serve(Channel::Comparison);
     let (runtime, chain) = (&chain.node.runtime, Arc::clone(chain));
+    runtime.spawn("collator_starts", compare_starts(Arc::clone(&chain)));
     runtime.spawn("witness_comparisons", async move {
         while let Some((origin, payload, responder)) = requests.recv().await {
             if let Some(Role::Archiver { .. } | Role::Indexer { .. }) =
@@ -81,6 +89,23 @@ pub(crate) fn start_comparing(chain: &Arc<Chain>) {
             }
         }
     });
+}
+
+/// Halts a synced validator if a collator is on a branch with another start of a known epoch. The
+/// poll for later starts does not show that.
+async fn compare_starts(chain: Arc<Chain>) {
+    loop {
+        chain.node.runtime.sleep(START_COMPARISON_INTERVAL).await;
+        let latest = chain.node.members.finality.iter_starts_after(0).last();
+        if latest.is_some_and(|approved| approved.start.reason != StartReason::Recovery)
+            && chain.is_synced()
+            && !chain.is_halted()
+            && let Some(collator) =
+                select_peer(&chain, |role| matches!(role, Role::Collator { .. }))
+        {
+            learn_starts(Arc::clone(&chain), collator).await;
+        }
+    }
 }
 
 /// Fetches the epoch starts of `witness`. If one excludes the head or a known start, the process halts.

@@ -202,39 +202,37 @@ fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
     });
 }
 
+#[test]
+fn collator_halts_a_fork_with_two_starts() {
+    simulate(1, |context| async move {
+        let (mut cluster, verifier, newest) = create_fork_with_two_starts(context).await;
+        cluster.crash_node(5);
+        let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
+        let starts = verifier.list_epoch_starts();
+        // A report ends with `lacks_chain`.
+        let report = encode(&(&starts, Some(newest), false));
+        for (channel, response) in [
+            (Channel::Epoch, encode(&starts)),
+            (Channel::WitnessReport, report),
+        ] {
+            let mut requests = network.serve(channel);
+            cluster.runtime.spawn("intact_collator", async move {
+                while let Some((_, _, responder)) = requests.recv().await {
+                    responder.respond(response.clone().into());
+                }
+            });
+        }
+        cluster.sleep_ms(30_000).await;
+        assert!(
+            cluster.get_chain(0).get_fork_evidence().is_some(),
+            "a fork whose other start only a collator knows runs on"
+        );
+    });
+}
+
 /// Expected failures for the README's known issues.
 mod known_issues {
     use super::*;
-
-    /// operations-7: a running validator compares its starts only with those of archivers and indexers.
-    #[test]
-    #[should_panic(expected = "a fork whose other start only a collator knows runs on")]
-    fn collator_halts_a_fork_with_two_starts() {
-        simulate(1, |context| async move {
-            let (mut cluster, verifier, newest) = create_fork_with_two_starts(context).await;
-            cluster.crash_node(5);
-            let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
-            let starts = verifier.list_epoch_starts();
-            // A report ends with `lacks_chain`.
-            let report = encode(&(&starts, Some(newest), false));
-            for (channel, response) in [
-                (Channel::Epoch, encode(&starts)),
-                (Channel::WitnessReport, report),
-            ] {
-                let mut requests = network.serve(channel);
-                cluster.runtime.spawn("intact_collator", async move {
-                    while let Some((_, _, responder)) = requests.recv().await {
-                        responder.respond(response.clone().into());
-                    }
-                });
-            }
-            cluster.sleep_ms(30_000).await;
-            assert!(
-                cluster.get_chain(0).get_fork_evidence().is_some(),
-                "a fork whose other start only a collator knows runs on"
-            );
-        });
-    }
 
     /// operations-7: a validator accepts a dialer that it does not know only while its chain is stalled.
     #[test]
