@@ -17,4 +17,4 @@ The gateway now attaches what it has compared: each source's final header, and i
 as from a gateway of 0.5.0, or beyond 16 MiB. That adds a finality proof per source to such a block. The same test has gateways that alter a credit, alter its slice too, or omit the slices.
 
 An independent model then measured (branches-3) 42 s for 60 pruned blocks of 8 shards, where 0.5.0 took 0.4 s. Each source block was first sought on both collators, over new connections.
-The export now asks its own server first, over one connection. The same script took 10.7 s on a busy machine. Only that script tests this.
+The export now asks its own server first, over one connection. The same script took 10.7 s on a busy machine. The test is `sources_of_old_credits_are_read_from_the_exporting_server`.

@@ -11,7 +11,7 @@ accepts, and the plan differed. `Engine::replan` hid the simpler form of the mis
 **Fix.** `replan_block` selects the engine by the epoch in the block's header, and the second attempt in `Engine::replan` is gone. The indexer and
 `rubicon replay` already did so. Decoding and applying a commit record use no limit and no versioned rule of the executor.
 
-**Cost.** None. `genesis` and `reconfigure` now also refuse new limits that the engine would tighten (`limits_that_the_engine_would_lower_are_refused`). A chain that already has such limits keeps running with the tightened ones.
+**Cost.** None. `genesis` and `reconfigure` now also refuse new limits that the engine would tighten (`limits_that_the_engine_would_lower_are_refused`, `reconfigure_refuses_limits_that_the_engine_would_lower`). A chain that already has such limits keeps running with the tightened ones.
 
 **Test.** `blocks_of_version_2_are_replanned_with_their_own_limits_in_version_3`. Its first form raised the version on the running chain,
 which version 2 cannot do.

@@ -6,7 +6,7 @@ use std::{fs, path::Path, process::Stdio};
 
 use common::{Devnet, create_command, parse_json, run_command, wait_until};
 use rubicon_deploy::{Deployment, NodeSetup, PortReservations, RoleKind};
-use rubicon_types::{Address, Hash};
+use rubicon_types::{Address, Hash, SizeBounds};
 use tempfile::TempDir;
 
 const GENESIS: &str = "genesis --hosts hosts.toml --output chain --shards 1 --validators 1";
@@ -84,6 +84,24 @@ fn lowered_block_work_lowers_the_limits_that_no_longer_fit() {
         &format!("{propose} --limit max_external_work=5000000"),
         "max_external_work is",
     );
+}
+
+#[test]
+fn reconfigure_refuses_limits_that_the_engine_would_lower() {
+    let directory = create_directory(&[]);
+    let devnet = Devnet::start(directory.path(), "--shards 1 --validators 1");
+    let config = &devnet.deployment.genesis.config;
+    let [old_bounds, bounds] = [2, config.protocol_version]
+        .map(|version| SizeBounds::from_payment_rules(version, config.execution_rounds));
+    // The highest `max_open_ranges` that the chain itself accepts.
+    let mut limits = config.limits.clone();
+    while old_bounds.check_limits(&limits).is_ok() {
+        limits.max_open_ranges += 1;
+    }
+    limits.max_open_ranges -= 1;
+    let expected = bounds.check_limits(&limits).unwrap_err().to_string();
+    let propose = "reconfigure propose --output change --limit max_open_ranges";
+    devnet.run_failing_client(&format!("{propose}={}", limits.max_open_ranges), &expected);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Exports of protocol versions 1 and 2 through servers that alter what no header commits to.
 
+use std::{collections::BTreeSet, sync::Mutex};
+
 use futures::{StreamExt, TryStreamExt};
 use rubicon_client::{
     Client, ClientError,
@@ -12,7 +14,7 @@ use rubicon_client::{
     },
 };
 use rubicon_ledger::Transfer;
-use rubicon_types::{BlockTrace, TraceEvent, TraceWriter, TracedSource, decode, encode};
+use rubicon_types::{BlockTrace, Header, TraceEvent, TraceWriter, TracedSource, decode, encode};
 use tonic::{
     Request, Response, Status,
     codegen::BoxStream,
@@ -232,4 +234,42 @@ async fn export_with_regrouped_payments_is_refused() {
     let outcome = export_shard(&client, to_height).await.map(drop);
     let error = outcome.expect_err("an export with other groups verifies");
     assert!(error.message.contains("its externals determine"), "{error}");
+}
+
+/// branches-3: each other server would first search for the pruned source block.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn sources_of_old_credits_are_read_from_the_exporting_server() {
+    static SENT_BLOCKS: Mutex<BTreeSet<(usize, u32)>> = Mutex::new(BTreeSet::new());
+    fn record_block<const SERVER_INDEX: usize>(block: ExportedBlock) -> ExportedBlock {
+        let header: Header = decode(&block.header).unwrap();
+        SENT_BLOCKS
+            .lock()
+            .unwrap()
+            .insert((SERVER_INDEX, header.shard.0.into()));
+        remove_source_slices(block)
+    }
+    let fixture = Fixture::unpack("0.4.0");
+    let _devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_accounts();
+    let honest = Client::connect(&fixture.get_gateway_url()).await.unwrap();
+    let mut chain_info = honest.chain_info().clone();
+    let urls = (chain_info.collator_urls.iter_mut()).chain(&mut chain_info.indexer_urls);
+    let alterations: [Alteration; _] = [record_block::<0>, record_block::<1>, record_block::<2>];
+    for (url, alteration) in urls.zip(alterations) {
+        *url = start_proxy(url, alteration);
+    }
+    let old_blocks = std::fs::read_to_string(fixture.directory().join("blocks/0.jsonl"));
+    let client = Client::from_chain_info(chain_info).unwrap();
+    export_shard(&client, old_blocks.unwrap().lines().count() as u64)
+        .await
+        .unwrap();
+    let sent = SENT_BLOCKS.lock().unwrap();
+    let sources = Vec::from_iter(sent.iter().filter(|(_, shard)| *shard == 1));
+    assert!(!sources.is_empty());
+    assert!(
+        sources
+            .iter()
+            .all(|(server_index, _)| sent.contains(&(*server_index, 0))),
+        "{sent:?}"
+    );
 }

@@ -278,26 +278,21 @@ fn refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state() 
         cluster.stop_traffic();
         cluster.sleep_ms(10_000).await;
         // The chain advances while the snapshots are downloaded.
-        let set_latency = |latency_ms| {
-            let conditions = LinkConditions {
-                latency: Duration::from_millis(latency_ms),
-                ..LinkConditions::default()
-            };
-            for node in cluster.chain.list_nodes() {
-                let archiver = cluster.chain.topology.list_archivers()[0];
-                cluster
-                    .fabric
-                    .set_link_conditions(archiver, node, conditions);
-            }
+        let conditions = LinkConditions {
+            latency: Duration::from_millis(300),
+            ..LinkConditions::default()
         };
-        set_latency(300);
+        for node in cluster.chain.list_nodes() {
+            let archiver = cluster.chain.topology.list_archivers()[0];
+            cluster
+                .fabric
+                .set_link_conditions(archiver, node, conditions);
+        }
         let archiver = directory.start_archiver(cluster, 0);
         let has_snapshots = || directory.list_objects("snapshots").len() >= 6;
         cluster
             .wait_until("each shard has a new snapshot", 120_000, has_snapshots)
             .await;
-        // Each pruned block costs three round trips, and their number is random.
-        set_latency(1);
         let is_ready = || archiver.check_readiness().is_ok();
         cluster
             .wait_until("the archiver is ready", 120_000, is_ready)
