@@ -1,8 +1,9 @@
 //! Logs that keep too much or too little.
 
-use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_replica::ReadError;
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 
-use crate::{DESTINATION, SOURCE, create_pruning_parameters};
+use crate::{DESTINATION, SOURCE, create_pruning_parameters, warm_up};
 
 /// known-24: every log keeps the master blocks that a stopped shard has not read.
 #[test]
@@ -32,5 +33,32 @@ fn log_stays_within_its_budget_while_a_shard_is_stopped() {
             .list_collators(DESTINATION)
             .into_iter()
             .for_each(|id| cluster.start_node(id));
+    });
+}
+
+/// known-4: the verifiers prune by their budget alone.
+#[test]
+#[should_panic(expected = "a block that is under 90 s old is pruned")]
+fn recent_block_survives_the_loss_of_both_collators() {
+    let parameters = ChainParameters {
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let height = cluster.get_height(SOURCE);
+        cluster.sleep_ms(60_000).await;
+        let collators = cluster.chain.list_collators(SOURCE);
+        let read_block = async || {
+            let replica = cluster.get_replica(collators[0], SOURCE).unwrap();
+            replica.read_final_block(height).await.err()
+        };
+        assert_eq!(read_block().await, None);
+        cluster.inject_fault(&collators, Fault::WipeDisk, 1).await;
+        cluster.wait_for_blocks(5, 20_000).await;
+        assert!(
+            read_block().await != Some(ReadError::Pruned),
+            "a block that is under 90 s old is pruned"
+        );
     });
 }
