@@ -15,7 +15,8 @@ that an upgrade drops is evidence. A halted validator answers a comparison with 
 
 **Two starts.** If both branches had started an epoch, neither could verify the other's blocks. A validator now fetches the starts of an archiver or indexer whose conflicting block does not verify.
 The evidence carries the other branch's starts and one of its final blocks, because a plan can be approved and then abandoned. A later recovery resolves it. Only the validators' side halts.
-A validator whose latest start is no recovery also asks a random collator for its starts and head, every 8 s (`collator_halts_a_fork_with_two_starts`).
+A validator whose latest start is no recovery also asks a random collator for its head every 8 s, and for its starts if that does not verify (`collator_halts_a_fork_with_two_starts`).
+Our first form always downloaded the starts, which grow without limit; an independent model saw that by reading (`healthy_chain_downloads_no_known_start_from_a_collator`).
 
 **Open.** A member that joined on the original branch cannot connect to the fork, whose peers accept an unknown key only while they are stalled
 (`joined_member_halts_a_running_fork` is expected to fail, and `joined_member_halts_a_stalled_fork` passes).

@@ -102,10 +102,26 @@ async fn compare_starts(chain: Arc<Chain>) {
             && !chain.is_halted()
             && let Some(collator) =
                 select_peer(&chain, |role| matches!(role, Role::Collator { .. }))
+            && has_unverifiable_head(&chain, collator).await
         {
             learn_starts(Arc::clone(&chain), collator).await;
         }
     }
+}
+
+/// Whether the known starts fail to prove the head of `witness`. It downloads no start, since they can be large.
+async fn has_unverifiable_head(chain: &Chain, witness: NodeId) -> bool {
+    let report = fetch_report(&chain.node, witness, u32::MAX).await;
+    let Some(head) = report.and_then(|report| report.block) else {
+        return false;
+    };
+    let verifier = chain.node.members.finality.clone();
+    let verify = move || verifier.is_final_on_any_branch(&head.summary, &head.finality);
+    !chain
+        .node
+        .runtime
+        .compute(Priority::Background, verify)
+        .await
 }
 
 /// Fetches the epoch starts of `witness`. If one excludes the head or a known start, the process halts.

@@ -230,6 +230,33 @@ fn collator_halts_a_fork_with_two_starts() {
     });
 }
 
+#[test]
+fn healthy_chain_downloads_no_known_start_from_a_collator() {
+    simulate(1, |context| async move {
+        let (mut cluster, ..) = create_fork_with_two_starts(context).await;
+        let head = cluster
+            .get_chain(0)
+            .read_block(cluster.get_chain(0).get_state().height)
+            .await;
+        let report = encode(&(
+            Vec::<ApprovedEpochStart>::new(),
+            head.as_deref().map(ProvenBlock::from),
+            false,
+        ));
+        cluster.crash_node(5);
+        let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
+        let mut requests = network.serve(Channel::WitnessReport);
+        for _ in 0..10 {
+            let request = cluster
+                .runtime
+                .timeout(std::time::Duration::from_secs(60), requests.recv());
+            let (_, known_epoch, responder) = request.await.flatten().unwrap();
+            assert_eq!(known_epoch, encode(&u32::MAX));
+            responder.respond(report.clone().into());
+        }
+    });
+}
+
 /// Expected failures for the README's known issues.
 mod known_issues {
     use super::*;
