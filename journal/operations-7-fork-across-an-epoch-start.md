@@ -20,5 +20,6 @@ Our first form always downloaded the starts, which grow without limit; an indepe
 
 **Open.** A member that joined on the original branch cannot connect to the fork, whose peers accept an unknown key only while they are stalled
 (`joined_member_halts_a_running_fork` is expected to fail, and `joined_member_halts_a_stalled_fork` passes).
+Across two starts, verifiers are not compared with each other (`verifier_halts_a_fork_with_two_starts` is expected to fail).
 
 **Tests.** `archiver_halts_a_fork_that_has_started_its_own_epoch`, `two_starts_of_one_epoch_are_a_fork_once_the_other_has_a_final_block`, `archiver_that_knows_a_later_epoch_halts_the_fork` and `collator_that_knows_a_later_epoch_halts_the_fork`.

@@ -20,13 +20,13 @@ although the right answers differ. *Not tried* marks a part that has neither suc
 
 | Row | Why it stays |
 |---|---|
-| An incomplete or false list of dropped payments | To an approver without the block, a true line and a false one look the same, as do a lost block and none. Refusing unconfirmed lines would make honest proposers omit true ones. It prints their number, and [the approvals sign the list](known-11-edited-payment-list.md) |
+| An incomplete or false list of dropped payments | To an approver without the block, a true line and a false one look the same, as do a lost block and none. Refusing unconfirmed lines would make honest proposers omit true ones. It prints their number, and [the approvals sign the list](known-11-edited-payment-list.md). Reading an index of 0.3.0 was *not tried* |
 | A stored result or an offline receipt | The file and the genesis have the same bytes whether or not a recovery follows |
 | A receipt of an abandoned branch | [Two fixes](suspected-4-unlisted-receipt.md) narrowed it. For stored receipts of version 3 or of a Byzantine quorum, an exact start would grow with the chain. Listing over 64 outages was *not tried*: every receipt carries the start |
 | A superseded payment executes in place of another | It has the same bytes as the sender's next payment ([suspected-5](suspected-5-void-payment-resent.md)) |
 | The same with a Byzantine or 0.5.0 owner | Open. No state says which payment took a sequence number, so verifiers cannot check a rule with a predecessor. Refusing the payments that may never run was *not tried* |
-| `restore-archive` adds a drill's start | Refusing every recovery that this machine has not applied was *not tried* |
-| An export shows dropped blocks | Comparing the archive with the recoveries that this machine has applied was *not tried* |
+| `restore-archive` adds a drill's start | [Fixed](archive-without-a-recovery.md) for a recovery and an archive with blocks. In the other cases the command's inputs equal those of a true backup on a new machine, which it must accept |
+| An export shows dropped blocks | Fixed in the same entry, where the machine has applied the recovery. Elsewhere the offline export has the same files with and without one |
 
 ## What a client trusts
 

@@ -10,4 +10,4 @@
 
 **Test.** `recovery_does_not_ignore_an_index_of_0_3_0`.
 
-**What remains.** `recover` does not list the payments of such an index. The operator reads them with release 0.3.0.
+**What remains.** `recover` does not list the payments of such an index. The operator reads them with release 0.3.0. `index_of_0_3_0_is_a_source_of_a_recovery` is expected to fail.

@@ -202,12 +202,12 @@ fn archiver_halts_a_fork_that_has_started_its_own_epoch() {
     });
 }
 
-#[test]
-fn collator_halts_a_fork_with_two_starts() {
+/// Whether a fork with two starts halts, if only the replica `node` knows the other branch.
+fn is_fork_with_two_starts_halted_by(node: u16) -> bool {
     simulate(1, |context| async move {
         let (mut cluster, verifier, newest) = create_fork_with_two_starts(context).await;
-        cluster.crash_node(5);
-        let network = cluster.fabric.start_node(&cluster.runtime, NodeId(5));
+        cluster.crash_node(node.into());
+        let network = cluster.fabric.start_node(&cluster.runtime, NodeId(node));
         let starts = verifier.list_epoch_starts();
         // A report ends with `lacks_chain`.
         let report = encode(&(&starts, Some(newest), false));
@@ -216,18 +216,23 @@ fn collator_halts_a_fork_with_two_starts() {
             (Channel::WitnessReport, report),
         ] {
             let mut requests = network.serve(channel);
-            cluster.runtime.spawn("intact_collator", async move {
+            cluster.runtime.spawn("intact_replica", async move {
                 while let Some((_, _, responder)) = requests.recv().await {
                     responder.respond(response.clone().into());
                 }
             });
         }
         cluster.sleep_ms(30_000).await;
-        assert!(
-            cluster.get_chain(0).get_fork_evidence().is_some(),
-            "a fork whose other start only a collator knows runs on"
-        );
-    });
+        cluster.get_chain(0).get_fork_evidence().is_some()
+    })
+}
+
+#[test]
+fn collator_halts_a_fork_with_two_starts() {
+    assert!(
+        is_fork_with_two_starts_halted_by(5),
+        "a fork whose other start only a collator knows runs on"
+    );
 }
 
 #[test]
@@ -260,6 +265,16 @@ fn healthy_chain_downloads_no_known_start_from_a_collator() {
 /// Expected failures for the README's known issues.
 mod known_issues {
     use super::*;
+
+    /// operations-7: a validator compares its starts only with those of witnesses.
+    #[test]
+    #[should_panic(expected = "a fork whose other start only a verifier knows runs on")]
+    fn verifier_halts_a_fork_with_two_starts() {
+        assert!(
+            is_fork_with_two_starts_halted_by(3),
+            "a fork whose other start only a verifier knows runs on"
+        );
+    }
 
     /// operations-7: a validator accepts a dialer that it does not know only while its chain is stalled.
     #[test]
