@@ -19,3 +19,4 @@ A collator that has just installed a snapshot still lacks the blocks before it; 
 The tests are `recent_block_survives_a_load_of_many_budgets` and `recent_block_survives_pruning_beyond_two_budgets`.
 
 **Open.** Without an archive, results still read `pruned` if the disk is nearly full or both collators lose their disks.
+`recent_block_survives_nearly_full_disks` and `recent_block_survives_the_loss_of_both_collators` are expected to fail.

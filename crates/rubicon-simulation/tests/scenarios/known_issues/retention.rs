@@ -62,3 +62,31 @@ fn recent_block_survives_the_loss_of_both_collators() {
         );
     });
 }
+
+/// known-4: with under two budgets free, a collator prunes its recent blocks too.
+#[test]
+#[should_panic(expected = "a nearly full disk prunes a block that is under 90 s old")]
+fn recent_block_survives_nearly_full_disks() {
+    let parameters = ChainParameters {
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        let set_capacity = |capacity_bytes| {
+            for id in cluster.chain.list_collators(SOURCE) {
+                cluster.get_disk(id).set_capacity_bytes(capacity_bytes);
+            }
+        };
+        set_capacity(Some(4 * ChainParameters::SMALL_DISK_BUDGET_BYTES));
+        warm_up(cluster, Traffic::default()).await;
+        let height = cluster.get_height(SOURCE);
+        cluster.wait_for_blocks(100, 70_000).await;
+        let replica = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
+        let error = replica.unwrap().read_final_block(height).await.err();
+        assert!(
+            error != Some(ReadError::Pruned),
+            "a nearly full disk prunes a block that is under 90 s old"
+        );
+        set_capacity(None);
+    });
+}
