@@ -3,7 +3,10 @@
 //! An empty payment has 2 encoded bytes and 32 decoded ones, so a limit on the encoded size alone would
 //! let one request allocate over 64 MB. Every other request is small; see `methods.rs`.
 
-use std::{any::TypeId, marker::PhantomData};
+use std::{
+    any::{Any, TypeId},
+    marker::PhantomData,
+};
 
 use bytes::Buf;
 use prost::{
@@ -67,7 +70,22 @@ impl<U: Message + Default + 'static> Decoder for ApiDecoder<U> {
             // The buffer is contiguous, so its chunk is the whole message.
             check_field_counts(buffer.chunk())?;
         }
-        self.0.decode(buffer)
+        let message = self.0.decode(buffer)?;
+        let request = (message.as_ref()).and_then(|message| (message as &dyn Any).downcast_ref());
+        request.map_or(Ok(()), check_sequence_count)?;
+        Ok(message)
+    }
+}
+
+/// A payment without its entry in `min_next_sequences` could supersede its predecessors.
+fn check_sequence_count(request: &SubmitRequest) -> Result<(), Status> {
+    match (request.min_next_sequences.len(), request.payments.len()) {
+        (count @ 1.., payment_count) if count != payment_count => {
+            Err(Status::invalid_argument(format!(
+                "min_next_sequences has {count} entries; expected 0, or {payment_count} as in payments"
+            )))
+        }
+        _ => Ok(()),
     }
 }
 

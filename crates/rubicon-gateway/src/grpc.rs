@@ -150,11 +150,12 @@ impl Rubicon for Gateway {
         let state = (self.0.client.watch_routing(), None);
         let summaries = stream::unfold(state, move |(mut receiver, previous)| async move {
             let get_version = |summary: &MasterSummary| match request.owner_changes_only {
-                true => summary
-                    .shards
-                    .iter()
-                    .fold(0, |sum, shard| shard.term.wrapping_add(sum)),
-                false => summary.master_height,
+                // A new epoch can renumber an owner that keeps its term.
+                true => (
+                    0,
+                    Vec::from_iter(summary.shards.iter().map(|shard| (shard.owner, shard.term))),
+                ),
+                false => (summary.master_height, Vec::new()),
             };
             let summary = receiver
                 .wait_for(|summary| summary.as_deref().map(get_version) != previous)

@@ -227,6 +227,9 @@ async fn request_has_at_most_65536_payments() {
         (65_537, 0, Err(Code::InvalidArgument)),
         (2_000_000, 0, Err(Code::InvalidArgument)),
         (1, 2_000_000, Err(Code::InvalidArgument)),
+        (2, 0, Ok(2)),
+        (2, 1, Err(Code::InvalidArgument)),
+        (2, 3, Err(Code::InvalidArgument)),
     ] {
         let request = SubmitRequest {
             chain_id: vec![9; 32].into(),
@@ -238,6 +241,26 @@ async fn request_has_at_most_65536_payments() {
         let response = wait_for(responses.into_inner().message()).await;
         let result_count = response.map(|response| response.unwrap().results.len());
         assert_eq!(result_count.map_err(|status| status.code()), expected);
+    }
+}
+
+#[tokio::test]
+async fn owner_changes_include_a_new_index_in_the_same_term() {
+    let (chain_info, collators) = start_collators();
+    let address = start_gateway(&chain_info, GatewayConfig::default()).await;
+    let mut stub = RubiconClient::connect(format!("http://{address}"))
+        .await
+        .unwrap();
+    let request = WatchRoutingRequest {
+        owner_changes_only: true,
+        ..WatchRoutingRequest::default()
+    };
+    let mut summaries = stub.watch_routing(request).await.unwrap().into_inner();
+    // Mock blocks have no parent hash, so consecutive heights would be a fork.
+    for (height, owner) in [(3, 0), (5, 1)] {
+        (collators.iter()).for_each(|collator| collator.publish_summary(height, owner, 0));
+        let summary = wait_for(summaries.message()).await.unwrap().unwrap();
+        assert_eq!(summary.shards[0].owner, u32::from(owner));
     }
 }
 
