@@ -47,6 +47,9 @@ with it runs once, and decides nothing about a payment of the ordinary counter. 
 **Wrong guess.** The first version passed the executor's tests, and stalled the shard on real processes: a compact row dropped the flag, so verifiers found an invalid signature.
 Such a payment now gets a plain row (`transfer_with_the_key_sequence_expands_to_the_same_bytes`).
 
+An independent model then showed (drawers-1) that such a transfer used up the account's underpaid key change, so an emptied account could not replace a leaked key. It now earns one, like any payment.
+`pay --batch` also advised a rerun that could never work, and now says so.
+
 **Cost.** Such an account pays one payment at a time, not in batches, and its payments can delay its key change. Version 3 keeps the bug, since its blocks cannot contain such a payment.
 
 **Tests.** `account_that_version_1_left_at_the_last_sequence_can_pay`, which as an expected failure signed the number 2^64 - 1 itself, and `account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence`.

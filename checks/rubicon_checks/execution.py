@@ -101,7 +101,8 @@ def apply_payment(
     if payment.get("uses_key_sequence"):
         if "set_keys" in payment and account.next_sequence > account.payment_sequence:
             fee = min(fee, account.balance)
-        account.next_key_sequence, account.payment_sequence = sequences[1], account.next_sequence
+        account.next_key_sequence = sequences[1]
+        account.payment_sequence = account.next_sequence if "set_keys" in payment else 0
     else:
         account.next_sequence = sequences[1]
     debit = amount - minted + fee

@@ -343,7 +343,8 @@ impl Ledger {
             if is_key_change && account.next_sequence != payment_sequence {
                 fee = fee.min(account.balance.into());
             }
-            let counters = [payment.sequence() + 1, account.next_sequence];
+            let payment_sequence = u64::from(is_key_change) * account.next_sequence;
+            let counters = [payment.sequence() + 1, payment_sequence];
             self.key_changes.insert(payment.sender(), counters);
             (self.key_sequence_owners).insert(payment.sequence_owner(), payment.sender());
         } else {

@@ -83,7 +83,7 @@ pub(crate) struct Extension {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct KeyChanges {
     pub next_key_sequence: u64,
-    /// The account's `next_sequence` at that time.
+    /// The account's `next_sequence` at that time, or 0 if it was no key change.
     pub payment_sequence: u64,
 }
 

@@ -55,7 +55,11 @@ fn consume_sequence(account: &mut Account, payment: &SignedPayment) {
     if payment.uses_key_sequence() {
         let key_changes = KeyChanges {
             next_key_sequence: payment.sequence() + 1,
-            payment_sequence: account.next_sequence,
+            // Like an ordinary payment, any other action lets the next key change underpay its fee.
+            payment_sequence: match payment.count_new_keys() {
+                0 => 0,
+                _ => account.next_sequence,
+            },
         };
         account.update_extension(|extension| extension.key_changes = key_changes);
     } else {

@@ -39,6 +39,7 @@ fn records_survive_faults_and_identify_their_payments() {
     // These reuse accounts.
     check_newest_payment_is_listed_first(devnet, directory);
     check_results_file_has_no_formula(devnet, directory);
+    check_batch_without_sequence_numbers_advises_no_rerun(devnet, directory);
 }
 
 fn write_batch(directory: &Path, name: &str, recipient_index: u64, amount: u64) {
@@ -237,4 +238,20 @@ fn check_results_file_has_no_formula(devnet: &Devnet, directory: &Path) {
     devnet.run_client("pay --from chain/accounts/3.key --batch formula.csv");
     let results = fs::read_to_string(directory.join("formula.results.csv")).unwrap();
     assert!(results.contains(",5,,settled,"), "{results}");
+}
+
+fn check_batch_without_sequence_numbers_advises_no_rerun(devnet: &Devnet, directory: &Path) {
+    let (from, recipient) = ("--from chain/accounts/4.key", create_address(22));
+    let (sequence, expires_at_ms) = (
+        rubicon_ledger::MAX_GAP_SEQUENCE,
+        get_unix_time_ms() + 600_000,
+    );
+    let jump = devnet.run_client(&format!(
+        "sign {from} --to {recipient} --amount 1 --allow-gaps --sequence {sequence} --expires-at-ms {expires_at_ms}"
+    ));
+    fs::write(directory.join("jump.json"), jump).unwrap();
+    devnet.run_client("submit jump.json");
+    write_batch(directory, "exhausted.csv", 22, 5);
+    let pay = format!("pay {from} --batch exhausted.csv");
+    devnet.run_failing_client(&pay, "A rerun cannot help");
 }

@@ -295,4 +295,11 @@ fn account_that_version_1_left_at_the_last_sequence_can_pay() {
         chain.get_account(1).unwrap().balance,
         OPENING_BALANCE + 5 + balance - 2 * EXECUTOR.fee
     );
+
+    // The emptied account can still replace its keys, once.
+    for (sequence, expected) in [(2, executed), (3, Outcome::InsufficientFunds)] {
+        let key_change = create_key_change(&mut chain, sequence);
+        chain.submit_content(&key_change);
+        assert_eq!(chain.run_tick()[0].outcomes[..], [u8::from(expected)]);
+    }
 }

@@ -11,6 +11,7 @@ use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use rubicon_client::{ClientError, proto::PaymentStatus};
+use rubicon_ledger::RuleError;
 use rubicon_types::{Address, Currency, Hash, format_amount};
 use serde::Serialize;
 
@@ -279,7 +280,12 @@ impl Batch {
                     "the summary of {path} was not printed: {error:#}"
                 ));
             }
-            outcome.map_err(|error| anyhow!("{error:#}. {RERUN_ADVICE}"))?;
+            outcome.map_err(|error| match error.downcast_ref() {
+                Some(RuleError::SequenceJump(_)) => anyhow!(
+                    "{error:#}. A rerun cannot help, because the account has too few sequence numbers left for a batch"
+                ),
+                _ => anyhow!("{error:#}. {RERUN_ADVICE}"),
+            })?;
             summary.check_settled()
         })
     }

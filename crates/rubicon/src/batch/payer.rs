@@ -11,6 +11,7 @@ use rubicon_client::{
     json::{PaymentJson, ResultJson},
     proto::{PaymentLocator, PaymentResult, PaymentStatus},
 };
+use rubicon_ledger::{MAX_GAP_SEQUENCE, RuleError};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::{
@@ -235,6 +236,10 @@ impl Payer<'_> {
             )
         }));
         if let Some(&(index, sequence)) = rows.iter().max_by_key(|(_, sequence)| sequence) {
+            ensure!(
+                sequence <= MAX_GAP_SEQUENCE,
+                RuleError::SequenceJump(sequence)
+            );
             let last_payment = self.payments.create_unsigned(index, sequence, &terms)?;
             last_payment.check_rules()?;
             sender.check_signers(&last_payment)?;
