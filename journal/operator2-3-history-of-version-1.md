@@ -11,7 +11,7 @@ A stored list of the heights that the archive has never had tells a gap from a l
 
 **Rejected.** Counting every absent block needs no list, but a chain with a gap from 0.3.0 would raise a critical alert forever, and every migration would until its import ends.
 
-**Cost.** If a replica is down in the migration and the indexer has gaps, the archiver and the indexers wait up to 10 minutes for it. An archiver that first starts over 25 blocks
+**Cost.** If a replica is down in the migration and the indexer has gaps, the archiver waits up to 10 minutes for it. An archiver that first starts over 25 blocks
 after the migration cannot tell its empty archive from a lost one, and counts old gaps until the operator deletes the list.
 
 **Limit.** An object that is deleted before any scrubber has seen it counts as a gap. That includes what an archive had lost under 0.5.0. A damaged one counts as a loss.

@@ -91,6 +91,7 @@ impl<A: Application> Archiver<A> {
             topology.clone(),
             Some(archive),
         );
+        history.mark_as_archiver();
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
             witness: history.start_witness(),

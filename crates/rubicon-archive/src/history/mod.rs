@@ -50,8 +50,9 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a failing replica keeps data that all others lack from counting as lost.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(600);
-/// The same for a block whose history the archive has as an imported trace.
-const TRACED_BLOCK_TIMEOUT: Duration = Duration::from_secs(10);
+/// The same for protocol version 1, which pruned without an archive, if skipping the block loses no
+/// history: the archive has its trace, or the reader is an indexer, which fills its gaps later.
+const V1_LOSS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Reads and verifies final blocks, retrying until it has them. Cloning is cheap.
 #[derive(Clone)]
@@ -62,6 +63,8 @@ struct HistorySources<A> {
     topology: Arc<Topology>,
     reader: ArchiveReader<A>,
     peers: Peers,
+    /// Whether replicas may prune a block that this reader skips.
+    is_archiver: AtomicBool,
     /// The timeout of a request for a shard block. It doubles after a failed round with a timeout,
     /// since a large block may need longer, and halves after a fast response.
     block_timeout: Mutex<Duration>,
@@ -85,6 +88,7 @@ struct HistorySources<A> {
 struct Search<'a> {
     request: HistoryRequest,
     is_archived: &'a AtomicBool,
+    is_v1: bool,
     /// That of the requested shard block.
     header: Option<&'a Header>,
 }
@@ -119,6 +123,7 @@ impl<A: Application> History<A> {
             runtime,
             topology,
             reader,
+            is_archiver: AtomicBool::new(false),
             block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::default(),
@@ -128,6 +133,11 @@ impl<A: Application> History<A> {
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
         }))
+    }
+
+    /// Makes this history wait as long for a block of protocol version 1 as for any other.
+    pub(crate) fn mark_as_archiver(&self) {
+        self.0.is_archiver.store(true, Ordering::Relaxed);
     }
 
     /// The reader of the archive alone. Its calls do not retry, and a damaged block counts as missing.
@@ -323,6 +333,7 @@ impl<A: Application> History<A> {
         Search {
             request: HistoryRequest::MasterBlocks { height },
             is_archived: &self.0.is_master_archived,
+            is_v1: self.is_v1_height(height),
             header: None,
         }
     }
@@ -335,6 +346,7 @@ impl<A: Application> History<A> {
                 hash: header.hash(),
             },
             is_archived: &self.0.is_shard_archived[header.shard.index()],
+            is_v1: header.epoch == IMPORT_EPOCH,
             header: Some(header),
         }
     }
@@ -435,11 +447,11 @@ impl<A: Application> History<A> {
             *self.0.block_timeout.lock() = MAX_REQUEST_TIMEOUT.min(2 * timeout);
         }
         let mut is_lost = peers.is_lost(replicas, &lacking, LOSS_TIMEOUT);
-        if !is_lost
-            && let Some(header) = search.header
-            && peers.is_lost(replicas, &lacking, TRACED_BLOCK_TIMEOUT)
-        {
-            is_lost = matches!(self.reader().read_trace_entry(header).await, Ok(Some(_)));
+        if !is_lost && search.is_v1 && peers.is_lost(replicas, &lacking, V1_LOSS_TIMEOUT) {
+            is_lost = !self.0.is_archiver.load(Ordering::Relaxed);
+            if !is_lost && let Some(header) = search.header {
+                is_lost = matches!(self.reader().read_trace_entry(header).await, Ok(Some(_)));
+            }
         }
         match () {
             () if is_lost => Round::Lost {

@@ -89,6 +89,12 @@ impl PrunedChain {
         });
     }
 
+    fn wait_for_index_rebuild(&self) {
+        let is_rebuilt =
+            || self.read_metric("indexer-0", "rubicon_indexer_rebuilds_total") > Some(0.0);
+        wait_until("the indexer fills its gap", is_rebuilt);
+    }
+
     fn wait_for_reported_loss(&self) {
         let is_reported = || self.read_metric(ARCHIVER, LOSS_GAUGE) > Some(0.0);
         wait_until("the archiver reports the loss", is_reported);
@@ -114,7 +120,9 @@ fn archiver_notices_lost_history_of_version_1() {
 fn blocks_of_a_validator_that_starts_late_are_archived_and_refilled() {
     let chain = PrunedChain::start("rm -r chain/nodes/indexer-0/data");
     chain.wait_until_ready("verifier-0-0");
-    thread::sleep(Duration::from_secs(15));
+    // An indexer skips the blocks after 10 s.
+    chain.wait_until_ready("indexer-0");
+    thread::sleep(Duration::from_secs(5));
     // A writer that has skipped the blocks has let the replicas prune them.
     assert_eq!(
         chain.read_metric(ARCHIVER, "rubicon_archiver_master_height"),
@@ -122,6 +130,7 @@ fn blocks_of_a_validator_that_starts_late_are_archived_and_refilled() {
     );
     chain.start_node(chain.find_node(UNPRUNED_NODE));
     chain.wait_for_complete_export();
+    chain.wait_for_index_rebuild();
 
     chain.restart_node(ARCHIVER, "rm -r chain/archive/*/epoch-1/shard-0/blocks");
     chain.wait_for_complete_export();
@@ -148,9 +157,7 @@ fn blocks_that_were_pruned_before_the_migration_are_no_loss_and_can_return() {
     let script = "cd chain/nodes/verifier-3-0; rm -r data; mv ../../../old data";
     chain.restart_node(UNPRUNED_NODE, script);
     chain.wait_for_complete_export();
-    let is_rebuilt =
-        || chain.read_metric("indexer-0", "rubicon_indexer_rebuilds_total") > Some(0.0);
-    wait_until("the indexer fills its gap", is_rebuilt);
+    chain.wait_for_index_rebuild();
 }
 
 #[test]
