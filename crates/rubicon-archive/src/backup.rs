@@ -247,6 +247,9 @@ impl Archive {
                 self.write_progress(archiver_name, &marker).await?;
             }
         }
+        if let ["migration-gaps", _] = components[..] {
+            self.restore_migration_gaps(backup, name).await?;
+        }
         let Some(epoch) = parse_epoch(name) else {
             return Ok(None);
         };

@@ -13,10 +13,26 @@ use super::{
     Archiver,
     status::{push_range, subtract_range},
 };
-use crate::{ArchiveError, Result, error::ignore_invalid, object::encode_object};
+use crate::{Archive, ArchiveError, Result, error::ignore_invalid, object::encode_object};
 
 /// An archive that is empty more master blocks after the migration may replace a lost one.
 const MAX_NEW_MIGRATION_BLOCKS: u64 = 25;
+
+/// The list of an archive that may replace a lost one. It excuses no block, and a backup's list replaces it.
+const UNKNOWN_GAPS: [Range<u64>; 1] = [Range { start: 0, end: 0 }];
+
+impl Archive {
+    /// Copies the list `name` of `backup`, if this archive's is missing or unknown.
+    pub(crate) async fn restore_migration_gaps(&self, backup: &Self, name: &str) -> Result<()> {
+        let own = ignore_invalid(self.read_value::<Vec<Range<u64>>>(name).await)?;
+        if own.is_none_or(|gaps| gaps == UNKNOWN_GAPS)
+            && let Some(gaps) = backup.read_value::<Vec<Range<u64>>>(name).await?
+        {
+            self.replace_object(name, encode_object(&gaps)).await?;
+        }
+        Ok(())
+    }
+}
 
 fn format_name(shard: ShardId) -> String {
     format!("migration-gaps/shard-{shard}")
@@ -70,7 +86,7 @@ impl MigrationGaps {
 
 impl<A: Application> Archiver<A> {
     /// Creates each missing or damaged list with every height of version 1. If the archive `is_empty`
-    /// long after the migration, nothing shows what a lost one had, so the list is empty.
+    /// long after the migration, nothing shows what a lost one had, so the list is [`UNKNOWN_GAPS`].
     pub(super) async fn create_migration_gaps(&self, is_empty: bool) -> Result<()> {
         let end_height = self.history.get_v1_end_height();
         if end_height == 1 {
@@ -85,7 +101,7 @@ impl<A: Application> Archiver<A> {
                 ArchiveError::Unavailable("it is empty, and no validator has answered".into())
             })?;
             if tip_height > end_height + MAX_NEW_MIGRATION_BLOCKS {
-                gaps.clear();
+                gaps = UNKNOWN_GAPS.to_vec();
             }
         }
         for shard in self.shards.iter() {

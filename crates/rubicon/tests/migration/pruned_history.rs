@@ -95,6 +95,26 @@ impl PrunedChain {
         wait_until("the indexer fills its gap", is_rebuilt);
     }
 
+    /// Asserts that the archiver then counts no loss.
+    fn wait_for_checked_gaps(&self) {
+        // The chain has 2 shards and over 380 old master blocks, of which the replicas have pruned 33.
+        wait_until("the archiver has checked the old blocks", || {
+            let count = self.read_metric(ARCHIVER, GAP_GAUGE);
+            count > Some(0.0) && count < Some(380.0)
+        });
+        self.wait_until_ready(ARCHIVER);
+        assert_eq!(self.read_metric(ARCHIVER, LOSS_GAUGE), Some(0.0));
+    }
+
+    fn wait_until_migration_is_old(&self) {
+        let read_height = || self.read_metric("indexer-0", "rubicon_indexer_master_height");
+        let end_height = self
+            .read_metric(ARCHIVER, "rubicon_archiver_master_height")
+            .unwrap()
+            + 30.0;
+        wait_until("the migration is old", || read_height() > Some(end_height));
+    }
+
     fn wait_for_reported_loss(&self) {
         let is_reported = || self.read_metric(ARCHIVER, LOSS_GAUGE) > Some(0.0);
         wait_until("the archiver reports the loss", is_reported);
@@ -145,13 +165,7 @@ fn blocks_that_were_pruned_before_the_migration_are_no_loss_and_can_return() {
     chain.wait_until_ready(ARCHIVER);
     chain.wait_until_ready("indexer-0");
     chain.restart_node(ARCHIVER, "");
-    // The chain has 2 shards and over 380 old master blocks, of which the replicas have pruned 33.
-    wait_until("the archiver has checked the old blocks", || {
-        let count = chain.read_metric(ARCHIVER, GAP_GAUGE);
-        count > Some(0.0) && count < Some(380.0)
-    });
-    chain.wait_until_ready(ARCHIVER);
-    assert_eq!(chain.read_metric(ARCHIVER, LOSS_GAUGE), Some(0.0));
+    chain.wait_for_checked_gaps();
     assert!(export_rows(chain.fixture.directory(), "", &[]).is_none());
 
     let script = "cd chain/nodes/verifier-3-0; rm -r data; mv ../../../old data";
@@ -161,16 +175,28 @@ fn blocks_that_were_pruned_before_the_migration_are_no_loss_and_can_return() {
 }
 
 #[test]
+fn restored_backup_brings_its_list_of_old_gaps() {
+    let chain =
+        PrunedChain::start("rm -r chain/nodes/indexer-0/data chain/nodes/verifier-3-0/data");
+    chain.start_node(chain.find_node(UNPRUNED_NODE));
+    chain.wait_until_ready(ARCHIVER);
+    chain.wait_until_migration_is_old();
+    chain.restart_node(ARCHIVER, "mv chain/archive backup");
+    chain.wait_until_ready(ARCHIVER);
+    chain.restart_node(ARCHIVER, "");
+    chain.wait_for_reported_loss();
+    let restore = "restore-archive backup --config chain/nodes/archiver-0/config.toml";
+    crate::run_command(chain.fixture.directory(), restore);
+    chain.restart_node(ARCHIVER, "");
+    chain.wait_for_checked_gaps();
+}
+
+#[test]
 fn loss_of_the_whole_archive_is_reported_for_version_1() {
     let chain = PrunedChain::start("rm -r chain/nodes/verifier-3-0/data");
     chain.start_node(chain.find_node(UNPRUNED_NODE));
     chain.wait_for_complete_export();
-    let read_height = || chain.read_metric("indexer-0", "rubicon_indexer_master_height");
-    let end_height = chain
-        .read_metric(ARCHIVER, "rubicon_archiver_master_height")
-        .unwrap()
-        + 30.0;
-    wait_until("the migration is old", || read_height() > Some(end_height));
+    chain.wait_until_migration_is_old();
     chain.restart_node(ARCHIVER, "rm -r chain/archive");
     chain.wait_until_ready(ARCHIVER);
     chain.restart_node(ARCHIVER, "");
