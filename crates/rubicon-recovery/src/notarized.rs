@@ -73,6 +73,45 @@ impl<A: Application> Sources<A> {
         Ok(())
     }
 
+    /// Adds the blocks that the logs hold as notarized, and that an earlier recovery or upgrade has made final.
+    pub(crate) async fn add_epoch_parents(&mut self) {
+        let epochs = self
+            .finality
+            .iter_restart_epochs()
+            .filter(|epoch| epoch.parent_height > 0);
+        let mut parent_hashes = Vec::from_iter(epochs.map(|epoch| epoch.parent_hash));
+        parent_hashes.retain(|hash| !self.blocks.contains_key(hash));
+        if parent_hashes.is_empty() {
+            return;
+        }
+        let mut blocks = BTreeMap::new();
+        for DataDirectory { store, records, .. } in &self.directories {
+            let (_, stored) = rubicon_consensus::read_stored_notarizations(store, records).await;
+            blocks.extend(stored.into_iter().map(|block| (block.hash(), block)));
+        }
+        for mut hash in parent_hashes {
+            let mut descendants = Vec::new();
+            while !self.blocks.contains_key(&hash)
+                && let Some(block) = blocks.remove(&hash)
+            {
+                let proof = FinalityProof::from_epoch_start(descendants.clone());
+                let full = Arc::new(FinalMasterBlock { block, proof });
+                let proven = ProvenBlock::from(&*full);
+                let block_hash = std::mem::replace(&mut hash, full.block.parent_hash);
+                descendants.insert(0, proven.summary.clone());
+                if (self.finality).is_final_on_any_branch(&proven.summary, &proven.finality) {
+                    self.blocks.insert(
+                        block_hash,
+                        KnownBlock {
+                            proven,
+                            full: Some(full),
+                        },
+                    );
+                }
+            }
+        }
+    }
+
     /// Adds the notarized block of the highest view that extends the highest final block, with its
     /// ancestors. Every block that is notarized in the view of a final one, or later, descends from it.
     pub(crate) async fn add_notarized_tip(&mut self) {

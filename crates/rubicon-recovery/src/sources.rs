@@ -170,6 +170,7 @@ impl<A: Application> Sources<A> {
             .read_archive(async |archive| archive.read_tip(options.skips_damaged_objects).await);
         sources.archive_tip = tip.await?.map(|block| block.summary.clone());
         sources.add_excluded_blocks().await?;
+        sources.add_epoch_parents().await;
         sources.add_notarized_tip().await;
         sources.check_archive().await?;
         sources.archive_hashes = Branch::collect_archive_hashes(&sources).await?;

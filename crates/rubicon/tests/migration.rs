@@ -419,10 +419,10 @@ fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
 }
 
 /// The fixture's last block has debits, and two validators have lost its finalization as in a power loss.
-/// A second recovery has the same parent, which only the first one's start proves.
+/// A second recovery has the same parent, which only the first one's start proves, even if only the retired stores are left.
 #[test]
 fn recovery_keeps_a_final_block_that_every_disk_holds_only_as_notarized() {
-    for recovery_count in [1, 2] {
+    for (recovery_count, loses_new_stores) in [(1, false), (2, false), (2, true)] {
         let fixture = Fixture::unpack("0.4.0");
         let directory = fixture.directory().join("chain");
         for name in ["verifier-0-0", "collator-0", "collator-1"] {
@@ -436,7 +436,15 @@ fn recovery_keeps_a_final_block_that_every_disk_holds_only_as_notarized() {
         let sources = report["sources"].as_array().unwrap();
         assert!((sources.iter()).all(|source| source["tip"]["height"] != *final_height));
         assert_eq!(report["branches"][0]["restorable"]["height"], *final_height);
-        for _ in 0..recovery_count {
+        for index in 0..recovery_count {
+            if index > 0 && loses_new_stores {
+                let script = "find nodes/[cv]*/data -maxdepth 1 -type f -delete";
+                let status = Command::new("sh")
+                    .args(["-c", script])
+                    .current_dir(&directory)
+                    .status();
+                assert!(status.unwrap().success());
+            }
             run_command(&directory, "recover resume --no-archive");
         }
         let devnet = Devnet::start(fixture.directory(), "");
