@@ -59,31 +59,33 @@ impl Plan {
             {
                 let shards = placement.list_held_shards();
                 let describe_failure = || format!("cannot apply the plan to {}", config.name);
-                if let Some(epoch) = self.find_entered_epoch::<A>(&config, &starts).await? {
-                    // A later epoch can have other members, or undo the plan's state.
-                    if epoch == self.start.config.epoch
-                        && (self.add_missing_shards(application, runtime, &config, &state, shards))
+                match self.find_entered_epoch::<A>(&config, &starts).await? {
+                    None => {
+                        self.replace_store(application, runtime, &config, &starts, &state, shards)
                             .await
-                            .with_context(describe_failure)?
-                    {
-                        names.extended.push(config.name);
+                            .with_context(describe_failure)?;
+                        names.replaced.push(config.name.clone());
                     }
-                    continue;
+                    Some(epoch) if epoch == self.start.config.epoch => {
+                        let addition =
+                            self.add_missing_shards(application, runtime, &config, &state, shards);
+                        if addition.await.with_context(describe_failure)? {
+                            names.extended.push(config.name.clone());
+                        }
+                    }
+                    // A later epoch can have other members, or undo the plan's state.
+                    Some(_) => {}
                 }
-                let replacement =
-                    self.replace_store(application, runtime, &config, &starts, &state, shards);
-                replacement.await.with_context(describe_failure)?;
                 files::write_json(
                     &self.get_applied_store_path(&config.name),
                     &self.start.hash(),
                 )?;
-                names.replaced.push(config.name);
             }
         }
         Ok(names)
     }
 
-    /// The record that the process `name` has received a store for the new epoch.
+    /// The record that the process `name` has had a store of the new epoch.
     fn get_applied_store_path(&self, name: &str) -> PathBuf {
         let file_name = format!("applied-{}-{name}.json", self.start.hash());
         (self.deployment.directory.join(APPROVALS_DIRECTORY)).join(file_name)

@@ -95,6 +95,28 @@ fn plan_that_is_applied_again_leaves_a_wiped_validator_incomplete() {
 }
 
 #[test]
+fn validator_that_entered_the_epoch_by_itself_is_incomplete_after_a_wipe() {
+    let (chain, payer, payee) = start_chain(40);
+    chain.supervisor().stop_all().unwrap();
+    chain.run_command("recover resume");
+    chain.start_all();
+    chain.settle_payment(payer, payee, 2);
+    chain.supervisor().stop_all().unwrap();
+    // A process that learned the epoch from its peers has no record of a store.
+    for entry in fs::read_dir(chain.get_path("approvals")).unwrap() {
+        let path = entry.unwrap().path();
+        if path.to_string_lossy().ends_with("-verifier-0-0.json") {
+            fs::remove_file(path).unwrap();
+        }
+    }
+    chain.run_command("recover apply --plan recovery-2");
+    chain.wipe_disks(&chain.list_nodes(RoleKind::Verifier));
+    chain.run_command("recover apply --plan recovery-2");
+    let marker_path = chain.get_path("nodes/verifier-0-0/data/incomplete");
+    assert!(marker_path.exists());
+}
+
+#[test]
 fn shard_resumes_if_its_replicas_entered_the_epoch_before_the_plan_was_applied() {
     let chain = Chain::start(ChainSpec {
         verifiers_per_validator: 2,
