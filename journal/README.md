@@ -125,6 +125,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [SDK in simulation](sdk-in-simulation.md) | Running the real client code under simulated faults |
 | [Audit](audit.md) | A streaming check of a run that splits by shard |
 | [Independent check](independent-check.md) | A checker written from the documents alone |
+| [Residual risks review](residual-risks-review.md) | Why each residual risk stays |
 | [Release check](release-check.md) | The independent check of protocol version 3 and of changes of members |
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
