@@ -11,4 +11,4 @@
 **Cost.** A collator's own port says `pruned` for a payment of such a block, and the SDK then takes the indexer's answer. Without an indexer, the first version of this fix
 gave clients that `pruned`, although a verifier that was down had the block. There, old payments now stay undecided for up to 90 s if both collators lack a recent block while a replica is down.
 
-**Tests.** `block_is_unavailable_without_an_indexer_while_a_verifier_is_down`; and `search_for_a_pruned_block_asks_few_unreachable_providers`, which now lists an indexer, checks the error at which the window stops.
+**Tests.** `block_is_unavailable_without_an_indexer_while_a_verifier_is_down`; and `search_for_a_pruned_block_asks_few_unreachable_providers`, which now lists an indexer, checks the error at which the window stops, and `restarted_collator_answers_queries_while_a_verifier_is_down` the answer.

@@ -10,4 +10,4 @@
 
 **Cost.** About one more round trip on a fast link.
 
-**Test.** `three_copies_of_the_first_window_pass_a_slow_link_in_time` checks only the first window. No test covers the hedge delay.
+**Test.** `slow_link_carries_the_missed_blocks_less_than_twice` fails without either half of the fix.

@@ -73,10 +73,11 @@ impl DownloadWindow {
 mod tests {
     use super::*;
 
-    /// The window after ten requests on a link with `round_trip_ms` and `bytes_per_ms`.
-    fn measure_window_bytes(round_trip_ms: u64, bytes_per_ms: u64) -> u64 {
+    /// The window after five requests from `window_bytes`, on a link with `round_trip_ms` and `bytes_per_ms`.
+    fn measure_window_bytes(window_bytes: u64, round_trip_ms: u64, bytes_per_ms: u64) -> u64 {
         let window = DownloadWindow::default();
-        for _ in 0..10 {
+        window.0.lock().window_bytes = window_bytes;
+        for _ in 0..5 {
             let (byte_count, start) = window.start_request(1);
             window.finish_request(start, byte_count, round_trip_ms + byte_count / bytes_per_ms);
         }
@@ -91,9 +92,16 @@ mod tests {
 
     #[test]
     fn window_follows_the_rate_of_a_link_and_not_its_latency() {
-        assert_eq!(measure_window_bytes(499, 100_000), MAX_BYTES);
-        for round_trip_ms in [5, 499] {
-            assert!((600_000..=800_000).contains(&measure_window_bytes(round_trip_ms, 400)));
+        assert_eq!(measure_window_bytes(INITIAL_BYTES, 499, 100_000), MAX_BYTES);
+        // At 499 ms the window converges to 600,400 bytes, which it approaches from below if it starts smaller.
+        for (first_bytes, min_bytes) in [(2 << 20, 600_000), (INITIAL_BYTES, 599_000)] {
+            for round_trip_ms in [5, 499] {
+                let window_bytes = measure_window_bytes(first_bytes, round_trip_ms, 400);
+                assert!(
+                    (min_bytes..=800_000).contains(&window_bytes),
+                    "{window_bytes}"
+                );
+            }
         }
     }
 }

@@ -62,6 +62,11 @@ fn wait_for_reported_offset(supervisor: &Supervisor, node: NodeId, offset_ms: i6
 }
 
 fn settle_payment(supervisor: &Supervisor) {
+    settle_payment_with_lead(supervisor, 0);
+}
+
+/// Settles a payment, and checks that chain time is `lead_ms` ahead of the true time.
+fn settle_payment_with_lead(supervisor: &Supervisor, lead_ms: u64) {
     let deployment = supervisor.deployment();
     let run_client = |arguments: &str| {
         let url = deployment.get_gateway_url().unwrap();
@@ -75,7 +80,7 @@ fn settle_payment(supervisor: &Supervisor) {
         "pay --from accounts/0.key --to {recipient} --amount 1"
     ));
     assert_eq!(payment["status"], "settled");
-    let time_ms = run_client("status")["time_ms"].as_u64().unwrap();
+    let time_ms = run_client("status")["time_ms"].as_u64().unwrap() - lead_ms;
     assert!((sent_at_ms - 3_000..get_unix_time_ms() + 3_000).contains(&time_ms));
 }
 
@@ -127,14 +132,15 @@ fn recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock() {
     let supervisor = &cluster.supervisor;
     let deployment = supervisor.deployment();
     let validator = deployment.topology.find_consensus_node(0).unwrap();
-    for (offset_ms, expected_ms) in [(-600_000, -600_000), (600_000, 0)] {
-        settle_payment(supervisor);
+    settle_payment(supervisor);
+    for (offset_ms, lead_ms) in [(-600_000, 0), (600_000, 600_000)] {
         set_clock_offsets(supervisor, offset_ms);
         wait_for_reported_offset(supervisor, validator, offset_ms);
         supervisor.stop_all().unwrap();
         run_command(&deployment.directory, "recover resume");
         supervisor.start_all().unwrap();
         supervisor.wait_until_ready(TIMEOUT).unwrap();
-        wait_for_reported_offset(supervisor, validator, expected_ms);
+        wait_for_reported_offset(supervisor, validator, offset_ms - lead_ms as i64);
+        settle_payment_with_lead(supervisor, lead_ms);
     }
 }

@@ -283,32 +283,41 @@ pub(crate) async fn reboot_with_lag(cluster: &Cluster, nodes: &[NodeId], lag_ms:
     cluster.sleep_ms(45_000).await;
 }
 
+/// Leaves `SOURCE` one collator, and reboots every other node with clocks that are `lag_ms` behind
+/// for 5 s. Returns once the shard has resumed, over 10 s after the reboot.
+pub(crate) async fn reboot_all_but_the_only_collator(cluster: &Cluster, lag_ms: i64) {
+    cluster.wait_for_blocks(4, 10_000).await;
+    let signed = cluster.sign_config_change(|config| {
+        config.epoch += 1;
+        config.shards[SOURCE.index()].collators.truncate(1);
+    });
+    assert!(cluster.commit_config_change(&signed, 5_000).await);
+    cluster.wait_for_activation(10_000).await;
+    cluster.wait_for_blocks(4, 10_000).await;
+    let mut nodes = cluster.chain.list_nodes();
+    nodes.retain(|id| *id != cluster.get_owner(SOURCE));
+    reboot_with_lag(cluster, &nodes, lag_ms).await;
+    cluster.sleep_ms(5_000).await;
+    step_clocks(cluster, &nodes, lag_ms);
+    cluster.sleep_ms(5_000).await;
+    assert!(
+        shard_resumes_within(cluster, 10_000).await,
+        "a shard makes no block after a reboot with a lag of {lag_ms} ms"
+    );
+}
+
 #[test]
 fn shard_resumes_after_all_but_its_collator_reboot_with_slow_clocks() {
     for lag_ms in [0, 45_000] {
         run_scenario(1, ChainParameters::default(), async |cluster| {
-            cluster.wait_for_blocks(4, 10_000).await;
-            let signed = cluster.sign_config_change(|config| {
-                config.epoch += 1;
-                config.shards[SOURCE.index()].collators.truncate(1);
-            });
-            assert!(cluster.commit_config_change(&signed, 5_000).await);
-            cluster.wait_for_activation(10_000).await;
-            cluster.wait_for_blocks(4, 10_000).await;
-            let mut nodes = cluster.chain.list_nodes();
-            nodes.retain(|id| *id != cluster.get_owner(SOURCE));
-            reboot_with_lag(cluster, &nodes, lag_ms).await;
-            cluster.sleep_ms(5_000).await;
-            nodes.iter().for_each(|id| cluster.step_clock(*id, lag_ms));
-            cluster.sleep_ms(5_000).await;
-            let has_resumed = shard_resumes_within(cluster, 10_000).await;
-            assert!(has_resumed || lag_ms > 0);
-            assert!(
-                has_resumed,
-                "a shard makes no block after its clock stepped back"
-            );
-            // Its payments wait for as long as the step, which is the known issue core-3.
-            cluster.sleep_ms(lag_ms.unsigned_abs()).await;
+            reboot_all_but_the_only_collator(cluster, lag_ms).await;
+            // Its payments wait for as long as the step, which is the known issue core-3, but at most 5 s longer.
+            cluster
+                .sleep_ms(lag_ms.unsigned_abs().saturating_sub(10_000))
+                .await;
+            let recipient = cluster.chain.get_address(DESTINATION, 0);
+            let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
+            wait_for_answer(cluster, payment, PaymentStatus::Settled, RESUME_TIMEOUT_MS).await;
         });
     }
 }

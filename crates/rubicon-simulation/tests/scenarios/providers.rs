@@ -327,13 +327,24 @@ fn damaged_snapshot_is_deleted_so_that_pruning_does_not_rely_on_it() {
 
 #[test]
 fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
+    // With an indexer, a collator stores no inbound slices.
+    let history_roles = vec![rubicon_types::Role::Indexer { shards: None }];
+    assert_trace_errors(history_roles, &[ReadError::Pruned]);
+}
+
+#[test]
+fn kept_block_is_traced_without_an_indexer_after_its_sources_were_pruned() {
+    assert_trace_errors(Vec::new(), &[]);
+}
+
+/// Traces the first blocks of the only replica that has not pruned them.
+fn assert_trace_errors(history_roles: Vec<rubicon_types::Role>, expected: &[ReadError]) {
     // Collator 2, the standby of `DESTINATION`, keeps everything, and does not hold `SOURCE`.
     let mut disk_budgets_bytes = vec![ChainParameters::SMALL_DISK_BUDGET_BYTES; 7];
     disk_budgets_bytes[2] = 1 << 30;
     let parameters = ChainParameters {
         disk_budgets_bytes,
-        // With an indexer, a collator stores no inbound slices.
-        history_roles: vec![rubicon_types::Role::Indexer { shards: None }],
+        history_roles,
         ..create_tiny_parameters()
     };
     run_scenario(1, parameters, async |cluster| {
@@ -357,7 +368,7 @@ fn kept_block_whose_inbound_slices_were_pruned_is_reported_as_pruned() {
             }
         }
         errors.dedup();
-        assert_eq!(errors, [ReadError::Pruned]);
+        assert_eq!(errors, expected);
     });
 }
 

@@ -1,12 +1,14 @@
-//! The results that a collator must prove without an indexer.
+//! The results that a collator must give after pruning.
 
 use rubicon_admission::PaymentQuery;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::Action;
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_types::{Hash, Role};
 
 use crate::{
-    SOURCE, admission::get_admission, create_pruning_parameters, wait_for_answer, warm_up,
+    SOURCE, admission::get_admission, create_pruning_parameters, sync::wait_for_pruning,
+    wait_for_answer, warm_up,
 };
 
 #[test]
@@ -62,5 +64,27 @@ fn recent_result_survives_pruning() {
                 get_first_segment() > 0
             })
             .await;
+    });
+}
+
+#[test]
+fn restarted_collator_answers_queries_while_a_verifier_is_down() {
+    let parameters = ChainParameters {
+        history_roles: vec![Role::Indexer { shards: None }],
+        ..create_pruning_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        wait_for_pruning(cluster).await;
+        cluster.kill_node(cluster.chain.list_verifiers(SOURCE)[0]);
+        let collators = cluster.chain.list_collators(SOURCE);
+        cluster.inject_fault(&collators, Fault::Kill, 1_000).await;
+        cluster.wait_for_resumption().await;
+        let query = PaymentQuery::Id(Hash::ZERO);
+        let result = get_admission(cluster).get_status(&query).await;
+        assert_eq!(
+            result.map(|result| result.status()),
+            Ok(PaymentStatus::Unknown)
+        );
     });
 }

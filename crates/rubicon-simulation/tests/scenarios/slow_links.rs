@@ -57,6 +57,30 @@ fn catch_up_takes_about_as_long_as_the_link_needs_for_the_missed_blocks() {
 }
 
 #[test]
+fn slow_link_carries_the_missed_blocks_less_than_twice() {
+    for bytes_per_s in [250_000, 500_000] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, create_heavy_traffic()).await;
+            let verifiers = cluster.chain.list_verifiers(DESTINATION);
+            let get_bytes = |index: usize| cluster.fabric.get_received_bytes(verifiers[index]);
+            let first_bytes = [0, 1].map(get_bytes);
+            cluster.kill_node(verifiers[0]);
+            cluster.sleep_ms(15_000).await;
+            // The newest header then says nothing about the size of the missed blocks.
+            cluster.stop_traffic();
+            cluster.wait_for_blocks(4, 10_000).await;
+            let missed_bytes = get_bytes(1) - first_bytes[1];
+            catch_up_within(cluster, verifiers[0], bytes_per_s, 90_000).await;
+            let received_bytes = get_bytes(0) - first_bytes[0];
+            assert!(
+                received_bytes < 2 * missed_bytes,
+                "at {bytes_per_s} B/s, {received_bytes} bytes arrived for {missed_bytes} missed ones"
+            );
+        });
+    }
+}
+
+#[test]
 fn snapshot_is_downloaded_although_a_chunk_takes_over_five_seconds() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         cluster.wait_for_blocks(1, 10_000).await;

@@ -80,10 +80,7 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
                 );
             }
         };
-        // Each pruning starts at a random log size, so the second ones can take a few rounds longer.
-        let has_pruned_twice =
-            || cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64;
-        for _ in (0..25).take_while(|&round| round < 20 || !has_pruned_twice()) {
+        for _ in 0..25 {
             let blocks = cluster.wait_for_blocks(10, 6_600);
             let sample_disks = async {
                 loop {
@@ -97,7 +94,10 @@ fn soak_past_retention_on_slow_disks_stays_within_the_budget() {
                 _ = sample_disks => {}
             }
         }
-        assert!(has_pruned_twice());
+        assert!(cluster.get_event_count("requesting log pruning") >= 2 * nodes.len() as u64);
+        // The count is a sum, so this checks that every node has pruned.
+        let get_first_segment = |id: &NodeId| cluster.get_node(*id).unwrap().store.first_segment();
+        assert!(nodes.iter().all(|id| get_first_segment(id) > 0));
     });
 }
 

@@ -5,7 +5,10 @@ use rubicon_ledger::{Action, Recipient};
 use rubicon_simulation::{ChainParameters, run_scenario};
 
 use super::poll_until;
-use crate::{SOURCE, clocks::reboot_with_lag};
+use crate::{
+    SOURCE,
+    clocks::{reboot_all_but_the_only_collator, reboot_with_lag},
+};
 
 /// suspected-3: such a reboot is indistinguishable from a shorter stop with right clocks.
 #[test]
@@ -41,5 +44,14 @@ fn payments_resume_after_all_but_an_owner_reboot_with_slow_clocks() {
         let mut nodes = cluster.chain.list_nodes();
         nodes.retain(|id| *id != cluster.get_owner(SOURCE));
         reboot_with_lag(cluster, &nodes, 43_000).await;
+    });
+}
+
+/// core-3: the same for a shard with one collator, although the wall clocks have been corrected.
+#[test]
+#[should_panic(expected = "waiting until a new payment between each pair of shards settles")]
+fn payments_resume_after_all_but_an_owner_reboot_and_their_clocks_are_corrected() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        reboot_all_but_the_only_collator(cluster, 45_000).await;
     });
 }
