@@ -7,7 +7,7 @@ use rubicon_master::{
 use rubicon_network::Channel;
 use rubicon_types::TICK_MS;
 
-use super::fixture::{Fixture, START_MS};
+use super::fixture::{Fixture, HEALTHY_REPORT, Process, START_MS};
 use crate::{
     machine::{Action, ConsensusAction},
     message::ConsensusMessage,
@@ -65,6 +65,18 @@ fn first_proposal_is_awaited_for_400_ms_and_up_to_fourfold_while_terms_keep_fail
         timeouts_ms,
         [400, 800, 800, 1_200, 1_200, 1_600, 1_600, 1_600]
     );
+}
+
+#[test]
+fn nullifications_in_the_log_do_not_extend_the_timeouts_after_a_restart() {
+    let mut fixture = Fixture::new(Process::Leader(10), 11);
+    // Each term is nullified in its last view.
+    let certificates = (1..=8).map(|term| fixture.create_certificate(Nullify(term * TERM_LENGTH)));
+    fixture.start_validator(certificates.collect(), true);
+    let view = 8 * TERM_LENGTH + 1;
+    fixture.complete_query(view, HEALTHY_REPORT, true);
+    fixture.report_certificate(Nullify(view));
+    assert_eq!(fixture.measure_timeout_ms(view + TERM_LENGTH), 400);
 }
 
 #[test]

@@ -122,6 +122,11 @@ impl Pacemaker {
         self.vote_slack_ms = 0;
     }
 
+    /// Call it after the log's nullifications, which do not show whether their terms were slow.
+    pub fn reset_timeout_factor(&mut self) {
+        self.slow_term_count = 0;
+    }
+
     pub fn get_stalled_ms(&self, now_ms: MonotonicMs) -> u64 {
         now_ms - self.finalized_at_ms
     }

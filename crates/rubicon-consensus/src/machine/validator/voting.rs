@@ -119,6 +119,7 @@ impl Voting {
             deliver_certificate(context, &certificate);
             voting.advance_view(context, certificate);
         }
+        voting.pacemaker.reset_timeout_factor();
         voting
     }
 
