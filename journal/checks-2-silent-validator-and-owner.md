@@ -13,10 +13,4 @@ A like wait in snapshot downloads was [fixed earlier](checks-2-silent-snapshot-p
 
 **Cost.** None. The two inherent waits leave little margin.
 
-**Open.** A needed verifier whose next block is pruned turns to a snapshot only after its requests to silent providers have timed out. Ending a search once only unreachable providers remain
-shortened that restart from 6 s to 5.04 s. It was not kept, because it still missed the bound, and a distant provider also counts as unreachable during its handshake.
-
-Seed 400036 showed the same kind: the simulation dropped the response to a snapshot request just before its faults ended, and that request waits 5 s, or 10 s after an earlier timeout.
-Repeating it sooner was rejected by reading: a second request for the first chunk can replace the snapshot that a provider is still encoding, so a large one would never be downloaded.
-
-**Tests.** `needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds` and `needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds` are expected to fail. The fix has `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`.
+**Test.** `restart_without_a_validator_and_an_owner_resumes_within_five_seconds`. Further waits of this kind are in [a later entry](checks-2-waits-before-a-snapshot.md).

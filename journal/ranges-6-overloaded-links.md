@@ -18,3 +18,6 @@ For 100 blocks, the limit then doubles only with timely certificates. Carrying t
 abandoned batches stay in its send queue for up to 10 s. The smallest window, 270 payments by default, can itself exceed a link:
 `load_above_the_rate_of_the_owners_links_keeps_the_throughput` is expected to fail. When the passing test's load lasted over 45 s, blocks became empty again; the cause was not found
 (`long_load_above_the_rate_of_the_owners_links_never_stops_the_payments` is expected to fail). The same load against a block limit in place of the link kept its rate for 100 s.
+
+The passing test depends on its seed: seeds 2 to 6 all gave under half of the normal rate, and so did seed 1 once the start-up shifted by milliseconds. In that run, nothing from either owner arrived for 12 s after
+the first overloaded terms. The repeated attempts also starve a returning verifier's catch-up on a slow link (`needed_verifier_catches_up_over_a_slow_link`).

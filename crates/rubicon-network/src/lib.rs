@@ -224,6 +224,14 @@ impl Network {
         peer.is_some_and(|peer| peer.is_reachable(now_us))
     }
 
+    /// Like [`Self::is_reachable`], but also `false` while no handshake with `peer` has completed.
+    pub fn is_connected(&self, peer: NodeId) -> bool {
+        let lanes = [Lane::Control, Lane::Bulk];
+        self.is_reachable(peer)
+            && (self.endpoint.get_peer(peer))
+                .is_some_and(|peer| lanes.iter().any(|lane| peer.get_link(*lane).is_connected()))
+    }
+
     /// Fault hook: everything that is sent to other processes leaves after `delay`.
     pub fn set_send_delay(&self, delay: Duration) {
         self.endpoint.set_send_delay(delay);

@@ -4,7 +4,9 @@ use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesOrdered};
+use parking_lot::Mutex;
 use rubicon_engine::{Application, decode_record_header};
+use rubicon_master::compute_quorum;
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalBlockId;
 use rubicon_types::{Hash, NodeId};
@@ -55,25 +57,55 @@ pub(crate) async fn download_final_block(
 }
 
 /// Logs the first of the final blocks at `heights`, as many as the download window allows. They
-/// became final in `master_heights`.
+/// became final in `master_heights`. Returns `None` if only silent providers can still have the first.
 pub(crate) async fn download_final_blocks(
     shard: &BlockStore<impl Application>,
     heights: RangeInclusive<u64>,
     master_heights: RangeInclusive<u64>,
-) -> Vec<FinalBlockId> {
+) -> Option<Vec<FinalBlockId>> {
     let (process, block_count) = (&shard.process, heights.clone().count() as u64);
     let byte_count = block_count * estimate_block_bytes(shard) * count_held_shards(shard);
     // A response also waits for those of the other shards. One block per hedge delay stays the least rate.
     let hedge_delay = (process.download_window.estimate_duration(byte_count) + BLOCK_HEDGE_DELAY)
         .min(BLOCK_HEDGE_DELAY * block_count as u32);
-    let providers = (process.peers).rank_providers(&shard.get_holders().block_providers);
-    let fetch = |peer| fetch_blocks(shard, peer, heights.clone(), master_heights.clone());
-    let blocks = process.peers.fetch_hedged(providers, hedge_delay, fetch);
+    let mut providers = (process.peers).rank_providers(&shard.get_holders().block_providers);
+    // A paused provider stalls its first handshake, which would cost all of `hedge_delay`.
+    providers.sort_by_cached_key(|peer| !process.network.is_connected(*peer));
+    let lacking = Mutex::new(Vec::new());
+    let fetch = async |peer| {
+        let result = fetch_blocks(shard, peer, heights.clone(), master_heights.clone()).await;
+        (lacking.lock()).extend(matches!(result, Err(FetchError::Absent)).then_some(peer));
+        result.ok()
+    };
+    let wait_for_silence = async {
+        let is_silent = || awaits_only_silent_providers(shard, &lacking.lock());
+        while !is_silent() {
+            process.runtime.sleep(BLOCK_HEDGE_DELAY).await;
+        }
+    };
+    let blocks = tokio::select! {
+        biased;
+        blocks = process.peers.fetch_hedged(providers, hedge_delay, &fetch) => blocks,
+        () = wait_for_silence => return None,
+    };
     let mut ids = Vec::new();
-    for block in blocks.await.unwrap_or_default() {
+    for block in blocks.unwrap_or_default() {
         ids.push(block.store(shard).await);
     }
-    ids
+    Some(ids)
+}
+
+/// Whether the providers in `lacking` are a quorum of the verifiers with this process, and no other
+/// provider is connected. A snapshot is then quicker than the timeouts of the others.
+fn awaits_only_silent_providers(shard: &ShardContext, lacking: &[NodeId]) -> bool {
+    let (network, holders) = (&shard.process.network, shard.get_holders());
+    let lacking_count = (holders.verifiers.keys())
+        .filter(|peer| lacking.contains(peer) || **peer == network.local_id())
+        .count();
+    !lacking.is_empty()
+        && lacking_count >= compute_quorum(holders.verifiers.len())
+        && (holders.block_providers.iter())
+            .all(|peer| lacking.contains(peer) || !network.is_connected(*peer))
 }
 
 /// The size of the shard's newest block, going by its header, or of the last downloaded ones if they were larger.
@@ -89,13 +121,13 @@ fn count_held_shards(shard: &ShardContext) -> u64 {
     shards.unwrap_or_default().iter().count().max(1) as u64
 }
 
-/// Fetches a prefix of `heights` from `peer`. Returns `None` if that is empty.
+/// Fetches a prefix of `heights` from `peer`. Fails if that is empty.
 async fn fetch_blocks(
     shard: &BlockStore<impl Application>,
     peer: NodeId,
     heights: RangeInclusive<u64>,
     master_heights: RangeInclusive<u64>,
-) -> Option<Vec<EncodedBlock>> {
+) -> Result<Vec<EncodedBlock>, FetchError> {
     let (process, window) = (&shard.process, &shard.process.download_window);
     let started_at_ms = process.runtime.monotonic_ms();
     let get_elapsed = || Duration::from_millis(process.runtime.monotonic_ms() - started_at_ms);
@@ -122,7 +154,7 @@ async fn fetch_blocks(
     // A peer of 0.5.0 would also refuse the master blocks, so a failure ends that request.
     let prefetch = prefetch_master_blocks(process, master_heights).map(Ok);
     let response = try_join(send_request, prefetch).await;
-    let has_failed = response.is_err();
+    let error = response.as_ref().err().copied();
     let mut downloads: FuturesOrdered<_> = match response {
         Ok((blocks, ())) => (heights.clone().zip(blocks))
             .map(|(height, block)| complete_block(shard, peer, height, block).boxed())
@@ -140,7 +172,7 @@ async fn fetch_blocks(
     while let Some(Some(block)) = downloads.next().await {
         blocks.push(block);
     }
-    if has_failed && !is_refused && !blocks.is_empty() {
+    if error.is_some() && !is_refused && !blocks.is_empty() {
         process.peers.record_range_refusal(peer);
     }
     let byte_count: u64 = blocks.iter().map(EncodedBlock::count_bytes).sum();
@@ -154,7 +186,7 @@ async fn fetch_blocks(
     {
         process.peers.suspect_peer(peer);
     }
-    (!blocks.is_empty()).then_some(blocks)
+    ((!blocks.is_empty()).then_some(blocks)).ok_or(error.unwrap_or(FetchError::Failed))
 }
 
 async fn fetch_single_block(

@@ -68,8 +68,16 @@ pub(crate) async fn list_final_blocks(
                         .min(master_height + MAX_MASTER_BLOCKS_PER_TICK * block_count),
             )
             .await;
-            if !blocks.is_empty() {
-                return Some(blocks);
+            match blocks {
+                Some(blocks) if !blocks.is_empty() => return Some(blocks),
+                // Applying the block would wait for the silent providers again.
+                None if !shard.log.has_block_at(final_height + 1) => return None,
+                // So would the search for a pruned master block.
+                None if !process.master.is_stored(master_height) => {
+                    let retained_height = process.master.get_state().retain_from_master_height();
+                    master_height = master_height.max(retained_height);
+                }
+                _ => {}
             }
         }
         let Some(master_block) = process

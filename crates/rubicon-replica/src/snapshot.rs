@@ -3,13 +3,7 @@
 //! A snapshot is `master_height:u64` followed by the engine's state snapshot. The master height
 //! names the master block that made the snapshot's block final; it is 0 at genesis.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    convert::Infallible,
-    io::Write,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::BTreeSet, convert::Infallible, io::Write, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -43,6 +37,10 @@ const MAX_REUSED_AGE_BLOCKS: u64 = 2;
 const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
 /// Above the longest supported round trip.
 const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(550);
+/// A second provider is asked after this long, plus [`HEDGE_US_PER_ACCOUNT`]. It covers two round trips.
+const DOWNLOAD_HEDGE_DELAY_US: u64 = 1_100_000;
+/// One download's share of the slowest supported link, so that a slow link causes no second one.
+const HEDGE_US_PER_ACCOUNT: u64 = 2_500;
 /// A download may take this long, plus [`DOWNLOAD_US_PER_ACCOUNT`] for the share that has arrived.
 const DOWNLOAD_GRACE_US: u64 = 5_000_000;
 /// About 2 MB/s. It counts the accounts in the final header, because a provider can claim any size.
@@ -261,8 +259,8 @@ async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible
     }
 }
 
-/// Sends an empty request to the providers in turn, until one answers. A request for a chunk is not
-/// hedged, because of its size, so each silent provider would cost its whole timeout.
+/// Sends an empty request to the providers in turn, until one answers. A large download is not
+/// hedged, so each silent provider would cost its whole timeout.
 async fn suspect_silent_providers(snapshots: &Snapshots<impl Application>) {
     let (shard, peers) = (
         snapshots.chain.blocks.id,
@@ -281,55 +279,73 @@ async fn suspect_silent_providers(snapshots: &Snapshots<impl Application>) {
 
 async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
     let shard = &snapshots.chain.blocks;
-    let process = &shard.process;
     suspect_silent_providers(snapshots).await;
-    let ranked = snapshots.rank_providers();
-    let mut attempts: VecDeque<_> = (ranked.into_iter())
-        .map(|peer| (peer, MAX_PREFERRED_AGE_BLOCKS))
-        .collect();
-    while let Some((peer, max_age_blocks)) = attempts.pop_front() {
-        let time_factor = *snapshots.download_time_factor.lock();
-        let bytes = match download_snapshot(shard, peer, max_age_blocks, time_factor).await {
-            Ok(bytes) => bytes,
-            Err(DownloadError::Unavailable) => continue,
-            Err(DownloadError::Outdated) => {
-                attempts.push_back((peer, u64::MAX));
-                continue;
+    let (peer, chain) = fetch_snapshot(snapshots).await?;
+    tracing::info!(
+        shard = shard.id.0,
+        height = chain.state.final_header().height,
+        peer = peer.0,
+        "installed a snapshot"
+    );
+    let tip = snapshots.chain.install_chain(chain).await;
+    shard.status.send_modify(|status| {
+        (status.lacks_history, status.has_outgoing_slices) = (shard.process.keeps_history, false);
+        snapshots.outbox_repair.notify_one();
+    });
+    *snapshots.download_time_factor.lock() = 1;
+    *snapshots.last_provider.lock() = Some(peer);
+    Some(tip)
+}
+
+/// Downloads and verifies a snapshot, and returns it with its provider. A slow download ends the attempt.
+async fn fetch_snapshot<A: Application>(snapshots: &Snapshots<A>) -> Option<(NodeId, Chain<A>)> {
+    let (shard, peers) = (
+        &snapshots.chain.blocks,
+        &snapshots.chain.blocks.process.peers,
+    );
+    let time_factor = *snapshots.download_time_factor.lock();
+    let account_count = shard.read_master_entry(|entry| entry.header.account_count);
+    let hedge_delay = Duration::from_micros(
+        DOWNLOAD_HEDGE_DELAY_US + account_count * HEDGE_US_PER_ACCOUNT * time_factor,
+    );
+    let mut providers = snapshots.rank_providers();
+    for max_age_blocks in [MAX_PREFERRED_AGE_BLOCKS, u64::MAX] {
+        let outdated = Mutex::new(Vec::new());
+        let download = async |peer| {
+            match download_snapshot(shard, peer, max_age_blocks, time_factor).await {
+                Ok(bytes) => return Some((peer, Some(bytes))),
+                Err(DownloadError::Unavailable) => return None,
+                Err(DownloadError::Outdated) => {
+                    outdated.lock().push(peer);
+                    return None;
+                }
+                Err(DownloadError::TooSlow { factor }) => {
+                    *snapshots.download_time_factor.lock() =
+                        MAX_DOWNLOAD_TIME_FACTOR.min(factor * time_factor);
+                }
             }
-            Err(DownloadError::TooSlow { factor }) => {
-                tracing::warn!(
-                    shard = shard.id.0,
-                    peer = peer.0,
-                    "abandoned a slow download"
-                );
-                process.peers.suspect_peer(peer);
-                *snapshots.download_time_factor.lock() =
-                    MAX_DOWNLOAD_TIME_FACTOR.min(factor * time_factor);
-                return None;
-            }
+            tracing::warn!(
+                shard = shard.id.0,
+                peer = peer.0,
+                "abandoned a slow download"
+            );
+            peers.suspect_peer(peer);
+            Some((peer, None))
         };
-        match verify_snapshot(shard, bytes).await {
-            Ok(chain) => {
-                tracing::info!(
-                    shard = shard.id.0,
-                    height = chain.state.final_header().height,
-                    peer = peer.0,
-                    "installed a snapshot"
-                );
-                let tip = snapshots.chain.install_chain(chain).await;
-                shard.status.send_modify(|status| {
-                    (status.lacks_history, status.has_outgoing_slices) =
-                        (process.keeps_history, false);
-                    snapshots.outbox_repair.notify_one();
-                });
-                *snapshots.download_time_factor.lock() = 1;
-                *snapshots.last_provider.lock() = Some(peer);
-                return Some(tip);
-            }
-            Err(error) => {
+        let verify = async |(peer, bytes): (NodeId, Option<Vec<u8>>)| {
+            let Some(bytes) = bytes else {
+                return Some(None);
+            };
+            let chain = verify_snapshot(shard, bytes).await.inspect_err(|error| {
                 tracing::warn!(shard = shard.id.0, peer = peer.0, %error, "refused a snapshot");
-                process.peers.suspect_peer(peer);
-            }
+                peers.suspect_peer(peer);
+            });
+            Some(Some((peer, chain.ok()?)))
+        };
+        let result = peers.fetch_and_decode(providers, hedge_delay, &download, &verify);
+        match result.await {
+            Some(snapshot) => return snapshot,
+            None => providers = outdated.into_inner(),
         }
     }
     None

@@ -53,6 +53,7 @@ impl QueryTask {
     async fn run(self) {
         let mut grace_period = GRACE_PERIOD;
         while !self.chain.is_voting() {
+            let mut interval = self.chain.node.runtime.sleep(SURVEY_INTERVAL);
             let (mut query, candidates) = self.collect_responses(grace_period).await;
             grace_period = (2 * grace_period).min(MAX_GRACE_PERIOD);
             let certificates = self.select_certificates(candidates);
@@ -69,8 +70,10 @@ impl QueryTask {
                 }
                 query.is_log_complete = !self.store.is_incomplete();
             }
-            // The interval includes the waits for the witnesses and the clock.
-            let interval = self.chain.node.runtime.sleep(SURVEY_INTERVAL);
+            // The interval includes the waits for the witnesses and the clock, and for a silent peer.
+            if query.reports.len() + 1 == self.chain.node.members.validator_nodes.len() {
+                interval = self.chain.node.runtime.sleep(SURVEY_INTERVAL);
+            }
             if self.check_witnesses(&query).await {
                 self.chain
                     .node

@@ -153,8 +153,13 @@ fn provider_that_sends_a_snapshot_too_slowly_is_abandoned() {
         );
         let (runtime, network) = cluster.start_process(provider);
         let (mut requests, task_cluster) = (network.serve(Channel::ShardData), cluster.clone());
+        let filter_cluster = cluster.clone();
+        // The other providers refuse until then, because one of them would overtake it.
+        let is_abandoned = move || filter_cluster.get_event_count("abandoned a slow download") > 0;
         cluster.set_filter(move |delivery| match decode_request(&delivery) {
-            Some(Request::Snapshot { shard: SOURCE, .. }) if delivery.recipient != provider => {
+            Some(Request::Snapshot { shard: SOURCE, .. })
+                if delivery.recipient != provider && !is_abandoned() =>
+            {
                 Some(Bytes::new())
             }
             _ => Some(delivery.payload),
@@ -162,7 +167,6 @@ fn provider_that_sends_a_snapshot_too_slowly_is_abandoned() {
         runtime.spawn("provider", async move {
             while let Some((_, bytes, responder)) = requests.recv().await {
                 if let Ok(Request::Snapshot { shard: SOURCE, .. }) = decode(&bytes) {
-                    task_cluster.clear_filter();
                     task_cluster.sleep_ms(4_000).await;
                     let chunk = SnapshotChunk {
                         height: 70,

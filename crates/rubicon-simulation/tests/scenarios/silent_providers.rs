@@ -1,8 +1,10 @@
 //! Snapshot downloads while some providers do not answer.
 
-use rubicon_simulation::{ChainParameters, Fault, run_scenario};
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 
-use crate::{SOURCE, slow_restarts::measure_resumption};
+use crate::{
+    SOURCE, downloads::decode_snapshot_header, slow_restarts::measure_resumption, warm_up,
+};
 
 #[test]
 fn wiped_standby_replaces_a_silent_owner_within_five_seconds() {
@@ -20,6 +22,52 @@ fn wiped_standby_replaces_a_silent_owner_within_five_seconds() {
             assert!(
                 delay_ms <= 5_000,
                 "a standby with an empty disk resumes the shard after {delay_ms} ms"
+            );
+        });
+    }
+}
+
+#[test]
+fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds() {
+    run_scenario(1, crate::create_pruning_parameters(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        cluster.kill_node(verifiers[0]);
+        cluster.wait_for_blocks(50, 60_000).await;
+        let silent = [cluster.chain.list_collators(SOURCE)[1], verifiers[1]];
+        cluster.start_fault(&silent, Fault::Pause, 20_000);
+        cluster.start_node(verifiers[0]);
+        let delay_ms = measure_resumption(cluster).await;
+        assert!(
+            delay_ms <= 5_000,
+            "with two silent providers, a verifier that needs snapshots stalls its shards for {delay_ms} ms"
+        );
+    });
+}
+
+#[test]
+fn needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds() {
+    for lost_count in [0, 1] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(2, 10_000).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.kill_node(verifiers[0]);
+            // It then needs snapshots.
+            cluster.wait_for_blocks(70, 60_000).await;
+            let (returning, mut remaining_count) = (verifiers[0], lost_count);
+            cluster.set_filter(move |delivery| {
+                let is_lost = remaining_count > 0
+                    && delivery.recipient == returning
+                    && decode_snapshot_header(&delivery.payload).is_some();
+                remaining_count -= u32::from(is_lost);
+                (!is_lost).then_some(delivery.payload)
+            });
+            cluster.kill_node(verifiers[1]);
+            cluster.start_node(returning);
+            let delay_ms = measure_resumption(cluster).await;
+            assert!(
+                delay_ms <= 5_000,
+                "with lost_count {lost_count}, a snapshot download stalls the shards for {delay_ms} ms"
             );
         });
     }

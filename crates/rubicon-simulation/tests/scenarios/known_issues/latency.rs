@@ -1,12 +1,11 @@
 //! Distant peers and slow disks.
 
-use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
 use rubicon_types::TICK_MS;
 
 use super::shard_resumes_within;
 use crate::{
     SOURCE,
-    downloads::decode_snapshot_header,
     slow_links::create_heavy_traffic,
     slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
@@ -90,56 +89,6 @@ fn blocks_resume_within_five_seconds_with_slow_syncs() {
         );
         set_max_sync_delay(cluster, 8);
     });
-}
-
-/// checks-2: a replica turns to a snapshot only after its requests for the next block have all ended.
-#[test]
-#[should_panic(expected = "with two silent providers, a verifier that needs snapshots")]
-fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds() {
-    run_scenario(1, crate::create_pruning_parameters(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        cluster.kill_node(verifiers[0]);
-        cluster.wait_for_blocks(50, 60_000).await;
-        let silent = [cluster.chain.list_collators(SOURCE)[1], verifiers[1]];
-        cluster.start_fault(&silent, Fault::Pause, 20_000);
-        cluster.start_node(verifiers[0]);
-        let delay_ms = crate::slow_restarts::measure_resumption(cluster).await;
-        assert!(
-            delay_ms <= 5_000,
-            "with two silent providers, a verifier that needs snapshots stalls its shards for {delay_ms} ms"
-        );
-    });
-}
-
-/// checks-2: the request for a snapshot's chunk is repeated only after its timeout of 5 s.
-#[test]
-#[should_panic(expected = "with lost_count 1, a snapshot download stalls the shards")]
-fn needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds() {
-    for lost_count in [0, 1] {
-        run_scenario(1, ChainParameters::default(), async |cluster| {
-            cluster.wait_for_blocks(2, 10_000).await;
-            let verifiers = cluster.chain.list_verifiers(SOURCE);
-            cluster.kill_node(verifiers[0]);
-            // It then needs snapshots.
-            cluster.wait_for_blocks(70, 60_000).await;
-            let (returning, mut remaining_count) = (verifiers[0], lost_count);
-            cluster.set_filter(move |delivery| {
-                let is_lost = remaining_count > 0
-                    && delivery.recipient == returning
-                    && decode_snapshot_header(&delivery.payload).is_some();
-                remaining_count -= u32::from(is_lost);
-                (!is_lost).then_some(delivery.payload)
-            });
-            cluster.kill_node(verifiers[1]);
-            cluster.start_node(returning);
-            let delay_ms = crate::slow_restarts::measure_resumption(cluster).await;
-            assert!(
-                delay_ms <= 5_000,
-                "with lost_count {lost_count}, a snapshot download stalls the shards for {delay_ms} ms"
-            );
-        });
-    }
 }
 
 /// storage-5: the leader keeps the votes for only the last four attempts of a shard.
