@@ -7,9 +7,9 @@
 **Cause.** The time from which the clock had stepped back was a field of the ownership term. A standby did not record it, and an owner forgot it with its term.
 
 **Fix.** Each replica tracks it at every event, in every role. It extrapolates the previous reading by the monotonic clock, so a pause of the process hides no step.
-Until its chain clock is set, it counts from the last final block. So a collator that starts before the validators also notices that their time is too early, without trusting a wall clock.
+Until its chain clock is set, it counts from the last final block. So a collator that starts before the validators also notices that their time is too early, [if its wall clock agrees](gales-1-pause-after-a-reboot.md).
 
-**Cost.** If chain time was ahead of the wall clocks and resumes at the last block's time, payments wait for as long as their collator had waited for the validators. Restarting it ends the wait.
+**Cost.** After `confirm-clock` has moved chain time back, a collator that kept running takes no payments in later terms either. Restarting it ends the wait.
 
 **Open,** as part of [suspected-3](suspected-3-half-of-the-clocks.md). The record is in memory, so a restart loses it, and a shard that the collator gains later does not get it.
 A durable record was rejected: the collator cannot tell a confirmed correction from slow clocks, so nothing would end a needless wait.

@@ -36,6 +36,6 @@ trusts one that is wrong. `expired_payment_stays_void_after_a_reboot_with_slow_c
 
 **A durable record** of the latest clock reading adds nothing to that: nothing runs during the stop, so A and B have the same record. What does tell them apart is a collator that
 starts before the validators. Its monotonic clock proves that the stop lasted at least as long as its wait, and it [now uses that](readers3-1-clock-guard-of-one-term.md).
-Its wall clock proves nothing, and trusting it would let one wrong clock stop a shard.
+Its wall clock alone proves nothing, and trusting it would let one wrong clock stop a shard.
 
 **Tests.** `recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock`, `reboot_with_half_of_the_clocks_wrong_waits_for_the_correction` and `half_of_the_chain_clocks_do_not_move_the_others_back`.

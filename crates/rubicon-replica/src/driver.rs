@@ -228,6 +228,10 @@ impl<A: Application> Driver<A> {
             self.failover_votes = FailoverVotes::default();
             self.handle_event(Event::ConfigChanged(config));
         }
+        if is_synced {
+            let wall_clock_ms = self.process.runtime.read_wall_clock_us() / 1000;
+            (self.machine).record_wall_clock(self.process.read_clocks(), wall_clock_ms);
+        }
         self.handle_event(Event::MasterChanged { state, is_synced });
     }
 

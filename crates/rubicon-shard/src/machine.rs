@@ -205,6 +205,11 @@ impl<B: BatchSummary> ShardMachine<B> {
         self.track_chain_time();
     }
 
+    /// Records the host's wall clock. Call it just before each [`Event::MasterChanged`] with `is_synced`.
+    pub fn record_wall_clock(&mut self, now: Now, wall_clock_ms: u64) {
+        self.clock_guard.record_wall_clock(now, wall_clock_ms);
+    }
+
     /// Returns the next action, if there is one.
     pub fn poll_action(&mut self) -> Option<Action<B>> {
         if self.context.actions.is_empty() && std::mem::take(&mut self.has_new_events) {

@@ -380,3 +380,18 @@ fn standby_that_kept_running_executes_no_expired_payment_after_a_reboot_with_slo
 fn collator_that_waited_for_validators_with_slow_clocks_executes_no_expired_payment() {
     submit_expired_payment_to_the_standby(5_000);
 }
+
+#[test]
+fn payments_resume_with_the_blocks_after_a_reboot_of_a_chain_that_was_ahead_of_the_wall_clocks() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let nodes = cluster.chain.list_nodes();
+        step_clocks(cluster, &nodes, -30_000);
+        cluster.inject_fault(&nodes, Fault::PowerLoss, 1_000).await;
+        // The validators wait until their wall clocks reach the last block's time.
+        assert!(shard_resumes_within(cluster, 35_000).await);
+        let recipient = cluster.chain.get_address(DESTINATION, 0);
+        let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
+        wait_for_answer(cluster, payment, PaymentStatus::Settled, RESUME_TIMEOUT_MS).await;
+    });
+}
