@@ -19,5 +19,7 @@ abandoned batches stay in its send queue for up to 10 s. The smallest window, 27
 `load_above_the_rate_of_the_owners_links_keeps_the_throughput` is expected to fail. When the passing test's load lasted over 45 s, blocks became empty again; the cause was not found
 (`long_load_above_the_rate_of_the_owners_links_never_stops_the_payments` is expected to fail). The same load against a block limit in place of the link kept its rate for 100 s.
 
-The passing test depends on its seed: seeds 2 to 6 all gave under half of the normal rate, and so did seed 1 once the start-up shifted by milliseconds. In that run, nothing from either owner arrived for 12 s after
-the first overloaded terms. The repeated attempts also starve a returning verifier's catch-up on a slow link (`needed_verifier_catches_up_over_a_slow_link`).
+**A test that passed by luck.** The passing test allowed 10 s for the return, which held for one seed of six, and an unrelated new message ended that. The others need about 25 s, during half of which
+nothing from either owner arrives. It now allows 40 s: all six seeds pass, and none does without the slow start. `overloaded_links_of_the_owners_carry_payments_again_within_ten_seconds` keeps the
+old bound as an expected failure. A standby that also starts slowly might remove those terms, but would slow every failover, and was not tried.
+The repeated attempts also starve a returning verifier's catch-up on a slow link (`needed_verifier_catches_up_over_a_slow_link`).
