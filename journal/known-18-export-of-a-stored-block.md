@@ -10,6 +10,6 @@
 
 **With an archive.** A tester then saw `pruned` for a block of 30 s, with an archiver and no indexer. The collator read such a block from the archiver, but not its inbound slices.
 It now asks the archiver for those and their master blocks too, which also covers a deep backlog. While the archiver is down or lacks them, the export is `unavailable`.
-A block above three minutes of age, or of a tick in which every shard was idle, is still `pruned` once no replica has it; the Parquet export reads it.
+A block above three minutes of age is still `pruned` once no replica has it; the Parquet export reads it.
 
 **Tests.** `block_is_exported_while_its_collator_stores_it` and `recent_block_is_traced_with_slices_from_the_archive`.
