@@ -1,6 +1,6 @@
 # checks-2: silent peers and a lost response delayed a replica's snapshot
 
-**Found by** the simulation's random seeds, about one in 400: 3177, 400036 and 700323. Each change of the messages shifts a seed's scenario, so those pass on later commits with or without this fix.
+**Found by** the simulation's random seeds, about one in 400: 3177, 400036, 700323 and 700748. Each change of the messages shifts a seed's scenario, so those pass on later commits with or without this fix.
 
 **How it showed.** A needed replica whose next block was pruned took 5 to 10 s to install a snapshot, if two providers were paused or a response was lost.
 
@@ -16,5 +16,6 @@
 **Cost.** A replica can download a snapshot although a peer that is still in its handshake has the block. A small snapshot can be downloaded up to three times.
 
 **Open.** From about 1,500 accounts, a provider that falls silent during a download still costs the timeout of 5 s. An earlier second request would overload a slow link.
+`lost_response_of_a_large_snapshot_costs_under_five_seconds` is expected to fail.
 
 **Tests.** `needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds` and `needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds`.

@@ -47,8 +47,13 @@ fn needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds(
 
 #[test]
 fn needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds() {
+    lose_snapshot_response(&ChainParameters::default());
+}
+
+/// Restarts a needed verifier, with and without the loss of its first response with a snapshot.
+pub(crate) fn lose_snapshot_response(parameters: &ChainParameters) {
     for lost_count in [0, 1] {
-        run_scenario(1, ChainParameters::default(), async |cluster| {
+        run_scenario(1, parameters.clone(), async |cluster| {
             cluster.wait_for_blocks(2, 10_000).await;
             let verifiers = cluster.chain.list_verifiers(SOURCE);
             cluster.kill_node(verifiers[0]);
