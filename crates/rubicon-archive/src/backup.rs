@@ -69,7 +69,9 @@ impl Archive {
             }
         }
         let mut report = RestoreReport::default();
-        // The markers sort after the objects that they claim.
+        // The markers sort after the objects that they claim. The starts come first, because the
+        // rerun of an interrupted restore would refuse to add a recovery's to the copied blocks.
+        names.sort_by_key(|name| !name.ends_with("/start"));
         for name in names {
             match self.restore_object(backup, &name, &recoveries).await {
                 Ok(Some(true)) => report.added_count += 1,

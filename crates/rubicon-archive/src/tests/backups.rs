@@ -271,6 +271,40 @@ async fn backup_is_refused_if_its_recovery_would_drop_blocks_that_it_never_had()
 }
 
 #[tokio::test]
+async fn interrupted_restore_of_a_recovered_chain_can_be_repeated() {
+    let backup = create_reader();
+    let genesis_state = MasterState::genesis(backup.genesis());
+    let blocks = extend_chain(backup.verifier(), &genesis_state, 600, 4);
+    append_blocks(&backup, 1, &blocks).await.unwrap();
+    add_recovery(&backup, &blocks[3], Vec::new());
+    backup.write_epoch_starts(0).await.unwrap();
+    let name = "epoch-1/shard-0/snapshots/1-1";
+    (backup
+        .archive()
+        .create_object(name, encode_object(&vec![0_u8]))
+        .await)
+        .unwrap();
+
+    let directory = tempfile::tempdir().unwrap();
+    let config = crate::ArchiveConfig::Directory(directory.path().into());
+    let chain_id = backup.genesis().compute_chain_id();
+    let restored = crate::Archive::open(&config, chain_id).unwrap();
+    // This file fails the first write after those of the master blocks.
+    let blocking_path = directory.path().join(format!("{chain_id}/epoch-1/shard-0"));
+    std::fs::create_dir_all(blocking_path.parent().unwrap()).unwrap();
+    std::fs::write(&blocking_path, "").unwrap();
+    assert!(
+        restored
+            .restore_backup(backup.archive(), &[])
+            .await
+            .is_err()
+    );
+    std::fs::remove_file(blocking_path).unwrap();
+    let report = restored.restore_backup(backup.archive(), &[]).await;
+    assert_eq!(report.unwrap().added_count, 1);
+}
+
+#[tokio::test]
 async fn backup_of_a_recovered_chain_is_restored_after_an_older_one_with_dropped_blocks() {
     let [newer, restored] = [(); 2].map(|()| create_reader());
     let blocks = extend_chain(
