@@ -63,3 +63,9 @@ although the right answers differ. *Not tried* marks a part that has neither suc
 | An account at sequence 2^64 - 1 | Fixed in version 4. The same rule in version 3 would fork it from release 0.5.0 |
 | Old history that counts as a gap | An archive that lost such an object unseen equals one that never had it ([operator2-3](operator2-3-history-of-version-1.md)) |
 | Fees that nobody can collect | That release paid fees to nobody, so no account has lost them, and P7 holds with them as uncollected |
+
+## A wait that is no risk
+
+The known bugs of 0.5.0 had a list of those probably without a fix. All are above, except that validators wait for the archive or for `confirm-clock` after a long stop, against the 5 s of P4.
+To them, a long stop equals a restore from an old image, or a short stop with clocks that are ahead. Resuming would fork the chain in the first case, and move chain time ahead for good in the second. So only
+an outside statement can end the wait, and the README lists it among the weaker promises.
