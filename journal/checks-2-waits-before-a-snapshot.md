@@ -19,3 +19,8 @@
 `lost_response_of_a_large_snapshot_costs_under_five_seconds` is expected to fail.
 
 **Tests.** `needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds` and `needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds`.
+
+**A regression, by reading.** The shared hedging asks three unreachable peers at once, and behind a full link every peer counts as unreachable. A snapshot download now awaits those too. No test covers that.
+
+**Open, and older.** An independent model saw an emptied verifier with 16 shards of 2,500 accounts fill a link of 250 kB/s for over 40 s, where 14 s are usual. That regression was a wrong guess at its cause:
+it happened in 2 of 55 runs before this work, in 1 of 24 with the regression, and in 2 of 36 without it. The simulation does not show it at that rate.

@@ -240,7 +240,24 @@ impl Peers {
         let mut attempts = 0..MAX_HEDGED_REQUESTS;
         let unreachable = (unreachable.into_iter())
             .filter(|peer| is_reachable(peer) || attempts.next().is_some());
-        let mut peers = reachable.into_iter().chain(unreachable);
+        let peers = reachable.into_iter().chain(unreachable);
+        (self.fetch_in_order(peers, hedge_delay, is_reachable, fetch, decode)).await
+    }
+
+    /// Like [`Self::fetch_and_decode`], for all of `peers` in their order. The next one starts without
+    /// `hedge_delay` after a peer for which `is_awaited` is false.
+    pub async fn fetch_in_order<R, T, F, D>(
+        &self,
+        mut peers: impl Iterator<Item = NodeId>,
+        hedge_delay: Duration,
+        is_awaited: impl Fn(&NodeId) -> bool,
+        fetch: impl Fn(NodeId) -> F,
+        decode: impl Fn(R) -> D,
+    ) -> Option<T>
+    where
+        F: Future<Output = Option<R>>,
+        D: Future<Output = Option<T>>,
+    {
         let mut in_flight = FuturesUnordered::new();
         let mut newest_peer = None;
         loop {
@@ -249,7 +266,7 @@ impl Peers {
             {
                 in_flight.push(fetch(peer));
                 newest_peer = Some(peer);
-                if is_reachable(&peer) {
+                if is_awaited(&peer) {
                     break;
                 }
             }

@@ -342,7 +342,9 @@ async fn fetch_snapshot<A: Application>(snapshots: &Snapshots<A>) -> Option<(Nod
             });
             Some(Some((peer, chain.ok()?)))
         };
-        let result = peers.fetch_and_decode(providers, hedge_delay, &download, &verify);
+        // Behind a full link every provider counts as unreachable, so those are awaited too.
+        let order = providers.into_iter();
+        let result = peers.fetch_in_order(order, hedge_delay, |_| true, &download, &verify);
         match result.await {
             Some(snapshot) => return snapshot,
             None => providers = outdated.into_inner(),

@@ -237,5 +237,5 @@ pub(crate) fn overload_links(
 #[test]
 fn throughput_returns_under_a_load_above_the_rate_of_the_owners_links() {
     // The first 25 s have almost no payments, which is the known issue ranges-6.
-    overload_links(1, create_small_window_parameters(), 40_000, 30_000);
+    (1..=2).for_each(|seed| overload_links(seed, create_small_window_parameters(), 40_000, 30_000));
 }

@@ -2,9 +2,9 @@
 
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, Recipient};
-use rubicon_simulation::{ChainParameters, run_scenario};
+use rubicon_simulation::{ChainParameters, Fault, run_scenario};
 
-use super::poll_until;
+use super::{poll_until, shard_resumes_within};
 use crate::{
     SOURCE,
     clocks::{reboot_all_but_the_only_collator, reboot_with_lag},
@@ -54,4 +54,31 @@ fn payments_resume_after_all_but_an_owner_reboot_and_their_clocks_are_corrected(
     run_scenario(1, ChainParameters::default(), async |cluster| {
         reboot_all_but_the_only_collator(cluster, 45_000).await;
     });
+}
+
+/// suspected-3's cost: a running chain clock does not step back without a quorum, and the starting
+/// validators cannot tell it from the only right one.
+#[test]
+#[should_panic(expected = "one chain clock that is 2 s ahead keeps three validators from starting")]
+fn three_validators_start_although_one_has_set_its_clock_ahead() {
+    for lead_us in [0, 1_900_000] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let (verifiers, mut nodes) = (
+                cluster.chain.list_verifiers(SOURCE),
+                cluster.chain.list_nodes(),
+            );
+            nodes.retain(|id| !verifiers[..2].contains(id));
+            cluster.kill_node(verifiers[0]);
+            cluster.start_fault(&nodes, Fault::PowerLoss, 5_000);
+            cluster.sleep_ms(1_000).await;
+            (cluster.get_runtime(verifiers[1]).unwrap()).adjust_clock(lead_us);
+            let has_resumed = shard_resumes_within(cluster, 20_000).await;
+            assert!(has_resumed || lead_us > 0);
+            assert!(
+                has_resumed,
+                "one chain clock that is 2 s ahead keeps three validators from starting"
+            );
+        });
+    }
 }
