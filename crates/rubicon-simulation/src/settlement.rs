@@ -10,9 +10,6 @@ use crate::{
     client::{CALL_TIMEOUT, FLUSH_INTERVAL_MS},
 };
 
-/// The known issue checks-3: a block reads as pruned while its few remaining holders fail.
-const MAX_FALSE_REFUSALS: u32 = 8;
-
 impl Cluster {
     pub(crate) async fn settle_payments(self) {
         loop {
@@ -61,11 +58,8 @@ impl Cluster {
     }
 
     async fn answer_query(self, query: CreditQuery) {
-        let mut refusal_count = 0;
         loop {
-            if let Some((bounced_lts, master_height)) =
-                self.fetch_bounces(&query, &mut refusal_count).await
-            {
+            if let Some((bounced_lts, master_height)) = self.fetch_bounces(&query).await {
                 let mut credits = self.clients.credits.lock();
                 return credits.apply_bounces(query, &bounced_lts, master_height);
             }
@@ -74,11 +68,7 @@ impl Cluster {
     }
 
     /// Returns the logical times of the bounced credits, and a master height at which they are final.
-    async fn fetch_bounces(
-        &self,
-        query: &CreditQuery,
-        refusal_count: &mut u32,
-    ) -> Option<(Vec<u64>, u64)> {
+    async fn fetch_bounces(&self, query: &CreditQuery) -> Option<(Vec<u64>, u64)> {
         let admission = self.choose_admission(query.shard)?;
         let call = admission.prove_settlement(query.set.clone());
         match self.runtime.timeout(CALL_TIMEOUT, call).await? {
@@ -90,19 +80,11 @@ impl Cluster {
             }
             Err(EvidenceError::Pruned(_)) => {
                 let proof = self.search_history(query)?;
-                if self
-                    .runtime
-                    .timeout(CALL_TIMEOUT, can_serve_proof(&admission, &proof))
-                    .await
-                    == Some(true)
-                {
-                    *refusal_count += 1;
-                    assert!(
-                        *refusal_count <= MAX_FALSE_REFUSALS,
-                        "collators keep reporting as pruned the blocks that they have: {query:?}"
-                    );
-                    return None;
-                }
+                let check = can_serve_proof(&admission, &proof);
+                assert!(
+                    self.runtime.timeout(CALL_TIMEOUT, check).await != Some(true),
+                    "a collator reports as pruned the blocks that it has: {query:?}"
+                );
                 self.events
                     .count_event("settlement proved from history".to_owned());
                 let bounced_lts = proof.verify(&query.set).expect("the history is final");
