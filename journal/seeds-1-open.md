@@ -1,0 +1,11 @@
+# seeds-1: a bare quorum took 9 s to make its first block (open)
+
+**Found by** the last run of 2,000 random seeds before the release, as seed 601340.
+
+**How it shows.** After 38 s of faults that allowed no master block, two validators of seven and a collator are paused. The last needed validator votes 2 s later.
+Two terms of running leaders and two of paused ones then end, so the master chain starts after 8.9 s. The paused collator's shard fails over 3.9 s later, and has four of the five required blocks at the limit of 15 s.
+No block or answer is wrong.
+
+**Cause.** The waits add up. Why the second running leader lost its term is not known. No fix was tried.
+
+**Test.** `bare_quorum_resumes_a_chain_without_blocks` is expected to fail. It replays that seed, so any change of the messages can make it pass without a fix.
