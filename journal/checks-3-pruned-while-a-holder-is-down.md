@@ -16,4 +16,4 @@ for a status, trace or statement while another one restarted.
 its shard has answered that it lacks that master block; one of release 0.5.0 cannot, which gives `unavailable`. The tests are `block_is_read_with_the_master_block_of_its_provider`
 and `trace_is_not_reported_as_pruned_while_a_master_block_is_late`.
 
-**The simulation** still tolerates 8 such answers per proof. With no tolerance, seeds 0 to 599 passed after these fixes.
+**The simulation** no longer tolerates such an answer. Seeds 0 to 599 passed that way after these fixes.
