@@ -98,14 +98,17 @@ impl PortReservations {
 
     /// Reserves `port_count` consecutive ports, and returns the first with the reservation.
     pub fn reserve_range(port_count: u16) -> Option<(u16, Self)> {
-        let mut reservations = Self::new();
+        Self::new().into_range(port_count)
+    }
+
+    fn into_range(mut self, port_count: u16) -> Option<(u16, Self)> {
         loop {
-            let first_port = reservations.reserve_free_port()?;
-            if (1..port_count).all(|offset| reservations.reserve_port(first_port + offset).is_ok())
-            {
-                return Some((first_port, reservations));
+            let first_port = self.reserve_free_port()?;
+            let mut ports = (1..port_count).map(|offset| first_port.checked_add(offset));
+            if ports.all(|port| port.is_some_and(|port| self.reserve_port(port).is_ok())) {
+                return Some((first_port, self));
             }
-            reservations.locks.clear();
+            self.locks.clear();
         }
     }
 
@@ -155,6 +158,15 @@ mod tests {
         assert!(ports.ends_with(&Vec::from_iter(16_384..=32_767)));
         assert_eq!(ports.len(), LOCAL_PORTS.len());
         assert_eq!(list_candidate_ports(1024..=u16::MAX).len(), ports.len());
+    }
+
+    #[test]
+    fn range_does_not_pass_the_highest_port() {
+        let reservations = PortReservations {
+            locks: Vec::new(),
+            candidates: vec![u16::MAX].into_iter(),
+        };
+        assert!(reservations.into_range(2).is_none());
     }
 
     #[cfg(target_os = "linux")]
