@@ -17,3 +17,8 @@ its shard has answered that it lacks that master block; one of release 0.5.0 can
 and `trace_is_not_reported_as_pruned_while_a_master_block_is_late`.
 
 **The simulation** no longer tolerates such an answer. Seeds 0 to 599 passed that way after these fixes.
+
+## What remains
+
+The simulation tolerated 8 false `pruned` answers per query, and now tolerates none. Seeds 0 to 599 pass, and of 610000 to 611999 only 610541 fails this check. It damages several disks.
+Its cause was not examined, and the blocks may have arrived between the answer and the check. `readable_settlement_proof_is_never_pruned` is expected to fail.

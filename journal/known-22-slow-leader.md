@@ -9,3 +9,5 @@ a block looks the same as one from which the owner has withheld the header.
 `leader_that_delays_every_block_is_replaced`, but a Byzantine leader would split its blocks or omit shards instead, for the same delay. Validators that disagree on the median would also nullify one at a time, which stalls an honest term.
 
 **Tests,** expected to fail: that one, and `leader_that_omits_a_shard_is_replaced` of the simulation.
+
+In seed 611703, three Byzantine processes that flood and withhold messages pause blocks for 6.1 s. Its cause was not examined. `blocks_continue_while_members_flood_and_withhold` is expected to fail.
