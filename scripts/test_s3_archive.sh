@@ -16,4 +16,4 @@ MINIO_UPDATE=off MINIO_BROWSER=off "$minio" server --quiet --address "127.0.0.1:
 server_id=$!
 trap 'kill "$server_id" && wait "$server_id"; rm -rf "$data_directory"' EXIT
 
-RUBICON_TEST_S3_ENDPOINT="http://127.0.0.1:$port" cargo test --workspace --locked --test archive -- --ignored
+RUBICON_TEST_S3_ENDPOINT="http://127.0.0.1:$port" cargo test --workspace --locked --test cli archive:: -- --ignored

@@ -1,0 +1,476 @@
+//! Migrates killed chains of 0.3.0 and 0.4.0 with real processes.
+//! `scripts/create_chain_fixture.py` describes them.
+
+mod altered_credits;
+mod pruned_history;
+mod recovery;
+mod upgrade_plans;
+
+use std::{fs, path::Path, process::Command, time::Duration};
+
+use crate::common::{
+    Devnet, TIMEOUT, create_local_options, parquet_rows::export_rows, parse_json, run_command,
+    wait_until,
+};
+use rubicon_client::{
+    Client,
+    json::PaymentJson,
+    proto::{PaymentStatus, WaitLevel},
+};
+use rubicon_deploy::{AdminClient, Deployment, LocalCluster};
+use rubicon_types::NodeId;
+use rustix::process::Signal;
+use serde_json::Value;
+use tempfile::TempDir;
+
+const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const SHARD_COUNT: u8 = 2;
+
+struct Fixture {
+    temporary: TempDir,
+    expected: Value,
+    /// The epoch in which the chain was killed.
+    epoch: u32,
+}
+
+impl Fixture {
+    fn unpack(release: &str) -> Self {
+        Self::unpack_file(&format!("chain-{release}.tar.gz"))
+    }
+
+    fn unpack_file(file_name: &str) -> Self {
+        let temporary = TempDir::new().unwrap();
+        let status = Command::new("tar")
+            .args(["-xf", &format!("{FIXTURE_DIRECTORY}/{file_name}")])
+            .current_dir(&temporary)
+            .status();
+        assert!(status.unwrap().success());
+        let expected = fs::read_to_string(temporary.path().join("expected.json")).unwrap();
+        let deployment = Deployment::open(&temporary.path().join("chain")).unwrap();
+        Self {
+            epoch: deployment.genesis.config.epoch,
+            temporary,
+            expected: parse_json(&expected),
+        }
+    }
+
+    fn directory(&self) -> &Path {
+        self.temporary.path()
+    }
+
+    fn get_gateway_url(&self) -> String {
+        let deployment = Deployment::open(&self.directory().join("chain")).unwrap();
+        deployment.get_gateway_url().unwrap().to_owned()
+    }
+
+    fn run_client(&self, arguments: &str) -> String {
+        run_command(
+            self.directory(),
+            &format!("{arguments} --api {}", self.get_gateway_url()),
+        )
+    }
+
+    fn get_address(&self, account: &str) -> &str {
+        self.expected["accounts"][account]["address"]
+            .as_str()
+            .unwrap()
+    }
+
+    /// Removes the block from an entry that executed after the kill.
+    fn normalize_entry(&self, entry: &Value) -> Value {
+        let mut entry = entry.clone();
+        if entry["master_height"].as_u64()
+            > self.expected["master_heights"]["verifier-0-0"].as_u64()
+        {
+            for field in ["height", "master_height", "logical_time", "chain_time_ms"] {
+                entry.as_object_mut().unwrap().remove(field);
+            }
+            if self.epoch > 0 {
+                // It executes in version 3, whose entry ids also name the epoch.
+                entry.as_object_mut().unwrap().remove("id");
+            }
+        }
+        entry
+    }
+
+    fn check_accounts(&self) {
+        for (name, expected) in self.expected["accounts"].as_object().unwrap() {
+            let address = self.get_address(name);
+            let expected_entries = expected["statement"].as_array().unwrap();
+            let read_statement = || {
+                parse_json(&self.run_client(&format!("statement {address} --limit 1000 --json")))["entries"].take()
+            };
+            wait_until(&format!("the statement of {name} is complete"), || {
+                read_statement().as_array().unwrap().len() >= expected_entries.len()
+            });
+            let expected_entries = expected_entries
+                .iter()
+                .map(|entry| self.normalize_entry(entry));
+            assert_extends(&read_statement(), &expected_entries.collect(), name);
+            let account = parse_json(&self.run_client(&format!("balance {address} --json")));
+            for field in ["balance", "next_sequence"] {
+                assert_eq!(account[field], expected[field], "{name}.{field}");
+            }
+        }
+    }
+
+    /// Every old block is exported unchanged. It replays, and so do the first new blocks.
+    fn check_blocks(&self) {
+        for shard in 0..SHARD_COUNT {
+            let path = self.directory().join(format!("blocks/{shard}.jsonl"));
+            let expected = parse_json_lines(&fs::read_to_string(path).unwrap());
+            let blocks =
+                parse_json_lines(&self.run_client(&format!("export --shard {shard} --from 1")));
+            assert_eq!(blocks[expected.len()]["header"]["epoch"], self.epoch + 1);
+            for height in 1..=expected.len() + 2 {
+                let arguments =
+                    format!("replay --data-dir chain --shard {shard} --height {height}");
+                let report = run_command(self.directory(), &arguments);
+                assert!(report.contains("identical"), "{report}");
+            }
+            assert_extends(&blocks[..expected.len()].into(), &expected.into(), "blocks");
+        }
+    }
+
+    /// The Parquet export has a row for every entry with one transfer in the old statements.
+    fn check_parquet_export(&self) {
+        let columns = ["payment_id", "kind", "outcome", "amount", "fee"];
+        let rows = export_rows(self.directory(), "", &columns).unwrap();
+        let accounts = self.expected["accounts"].as_object().unwrap().values();
+        let entries = accounts.flat_map(|account| account["statement"].as_array().unwrap());
+        for entry in
+            entries.filter(|entry| entry["kind"] != "debit" || entry["counterparty"].is_string())
+        {
+            let expected = columns
+                .map(|column| entry[column].as_str().unwrap())
+                .join(" ");
+            assert!(rows.contains(&expected), "{expected}");
+        }
+    }
+
+    fn verify_proof(&self, path: &str) -> String {
+        run_command(
+            self.directory(),
+            &format!("verify {path} --genesis chain/genesis.json"),
+        )
+    }
+
+    fn check_old_proofs(&self) {
+        for name in ["settled", "bounced", "forwarded"] {
+            let report = self.verify_proof(&format!("proofs/{name}.json"));
+            assert!(report.contains("unproved"), "{report}");
+        }
+        assert!(self.verify_proof("proofs/failed.json").contains("failed"));
+        assert!(self.verify_proof("proofs/balance.json").contains("1001000"));
+    }
+
+    /// Resends each payment that 0.3.0 debited, and verifies a new receipt of it.
+    fn check_resends(&self) {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let client = runtime
+            .block_on(Client::connect(&self.get_gateway_url()))
+            .unwrap();
+        for (name, expected) in [
+            ("settled", PaymentStatus::Settled),
+            ("failed", PaymentStatus::Failed),
+            ("in_flight", PaymentStatus::Settled),
+            ("in_flight_bounce", PaymentStatus::Bounced),
+            ("in_flight_forward", PaymentStatus::Settled),
+            ("in_open_range", PaymentStatus::Settled),
+        ] {
+            let json: PaymentJson =
+                serde_json::from_value(self.expected["payments"][name].clone()).unwrap();
+            let payment = json.to_payment().unwrap();
+            let submission =
+                client.submit_until_final(&payment, WaitLevel::Settled, Duration::from_secs(30));
+            let result = runtime.block_on(submission);
+            assert_eq!(result.status(), expected, "{name}: {result:?}");
+            assert_eq!(
+                result.is_credit_unproved,
+                self.epoch == 0 && expected != PaymentStatus::Failed,
+                "{name}"
+            );
+            // A new client learns of epoch 1 only after it has proved the debit.
+            let status = parse_json(&self.run_client(&format!("status {} --json", payment.id())));
+            assert_eq!(status["status"], expected.to_name(), "{name}");
+            let receipt = self.run_client(&format!("receipt {}", payment.id()));
+            fs::write(self.directory().join("receipt.json"), receipt).unwrap();
+            self.verify_proof("receipt.json");
+        }
+    }
+
+    fn is_upgrade_requested(&self) -> bool {
+        let arguments = format!("status --api {}", self.get_gateway_url());
+        let output = crate::common::create_command(self.directory(), &arguments)
+            .output()
+            .unwrap();
+        assert!(!output.stdout.is_empty());
+        String::from_utf8_lossy(&output.stderr).contains("`rubicon upgrade`")
+    }
+
+    fn check_new_issuer(&self) {
+        let payer = self.get_address("payer");
+        self.run_client(&format!(
+            "reconfigure propose --output change --issuer {payer} --fee-account {payer} --currency USD --decimals 2"
+        ));
+        // Two epoch starts lie between the chain id and the change.
+        let genesis = Deployment::open(&self.directory().join("chain"))
+            .unwrap()
+            .genesis;
+        for validator in 0..3 {
+            let sign =
+                format!("reconfigure sign change --key chain/nodes/verifier-{validator}-0/key");
+            crate::common::run_pinned_command(self.directory(), &sign, genesis.compute_chain_id());
+        }
+        self.run_client("reconfigure submit change");
+        let payee = self.get_address("payee");
+        self.run_client(&format!(
+            "mint --from keys/payer.key --to {payee} --amount 250"
+        ));
+        assert_eq!(
+            parse_json(&self.run_client("supply --json"))["minted"],
+            "250"
+        );
+        self.run_client("collect-fees --from keys/payer.key");
+    }
+
+    fn check_new_payment(&self, expected_balance: &str) {
+        let payee = self.get_address("payee");
+        self.run_client(&format!(
+            "pay --from keys/payer.key --to {payee} --amount 7"
+        ));
+        let account = parse_json(&self.run_client(&format!("balance {payee} --json")));
+        assert_eq!(account["balance"], expected_balance);
+    }
+}
+
+fn parse_json_lines(text: &str) -> Vec<Value> {
+    text.lines().map(parse_json).collect()
+}
+
+/// Asserts that `actual` equals `expected`, apart from fields that were added to objects.
+fn assert_extends(actual: &Value, expected: &Value, path: &str) {
+    match expected {
+        Value::Object(fields) => {
+            for (name, value) in fields {
+                assert_extends(&actual[name], value, &format!("{path}.{name}"));
+            }
+        }
+        Value::Array(items) => {
+            assert_eq!(actual.as_array().map(Vec::len), Some(items.len()), "{path}");
+            for (index, item) in items.iter().enumerate() {
+                assert_extends(&actual[index], item, &format!("{path}[{index}]"));
+            }
+        }
+        _ => assert_eq!(actual, expected, "{path}"),
+    }
+}
+
+#[test]
+fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
+    let fixture = Fixture::unpack("0.3.0");
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_resends();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_old_proofs();
+    fixture.check_new_payment("1006007");
+    assert!(!fixture.is_upgrade_requested());
+    assert!(devnet.stop(Signal::TERM));
+
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_new_payment("1006014");
+    assert!(!fixture.is_upgrade_requested());
+    fixture.check_new_issuer();
+    assert!(devnet.stop(Signal::TERM));
+    fixture.check_parquet_export();
+}
+
+#[test]
+fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
+    let fixture = Fixture::unpack("0.3.0");
+    let cluster =
+        LocalCluster::resume(&fixture.directory().join("chain"), create_local_options()).unwrap();
+    let (supervisor, topology) = (
+        &cluster.supervisor,
+        &cluster.supervisor.deployment().topology,
+    );
+    let [late, other] = [0, 1].map(|validator| topology.find_consensus_node(validator).unwrap());
+    for node in supervisor
+        .list_nodes()
+        .into_iter()
+        .filter(|node| *node != late)
+    {
+        rubicon_deploy::confirm_start(supervisor.deployment(), &[node]).unwrap();
+        supervisor.start_node(node).unwrap();
+    }
+    let is_ready = |node: NodeId| {
+        AdminClient::new(TIMEOUT).is_ready(&topology.nodes[node.index()].admin_address)
+    };
+    wait_until("the quorum is ready", || {
+        (supervisor.list_nodes().into_iter()).all(|node| node == late || is_ready(node))
+    });
+    fixture.check_accounts();
+    fixture.check_blocks();
+
+    supervisor.start_node(late).unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    supervisor.kill_nodes(&[other]).unwrap();
+    fixture.check_new_payment("1006007");
+    assert!(fixture.is_upgrade_requested());
+}
+
+#[test]
+fn devnet_upgrades_version_2_with_every_balance_statement_block_and_receipt() {
+    let fixture = Fixture::unpack("0.4.0");
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_resends();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    for status in ["settled", "bounced", "failed"] {
+        assert!(
+            fixture
+                .verify_proof(&format!("proofs/{status}.json"))
+                .contains(status)
+        );
+    }
+    fixture.check_new_payment("1006007");
+    assert!(!fixture.is_upgrade_requested());
+    assert!(devnet.stop(Signal::TERM));
+    fixture.check_parquet_export();
+}
+
+/// A recovery from a backup can return a chain to version 3, after a batch has signed with a nonce.
+#[test]
+fn batch_with_a_nonce_finishes_in_version_3() {
+    let fixture = Fixture::unpack("0.4.0");
+    let devnet = Devnet::start(fixture.directory(), "");
+    let payer = fixture.get_address("payer");
+    for (index, is_expired) in [(0, false), (1, true)] {
+        let (name, recipient) = (
+            format!("rows-{index}.csv"),
+            crate::common::create_address(index),
+        );
+        let rows = format!("to,amount (smallest units)\n{recipient},5\n");
+        fs::write(fixture.directory().join(&name), rows).unwrap();
+        let pay = format!("pay --account {payer} --batch {name}");
+        fixture.run_client(&format!("{pay} --prepare --state-dir other"));
+        let path = fixture.directory().join(format!("{name}.journal"));
+        let mut entries = parse_json_lines(&fs::read_to_string(&path).unwrap());
+        let terms = &mut entries.last_mut().unwrap()["signing"]["terms"];
+        (terms["nonce"], terms["signers"]) = (7.into(), Value::Array(Vec::new()));
+        if is_expired {
+            terms["expires_at_ms"] = (rubicon_client::get_unix_time_ms() - 2_000).into();
+        }
+        let lines = entries.iter().map(|entry| format!("{entry}\n"));
+        fs::write(&path, String::from_iter(lines)).unwrap();
+
+        fixture.run_client(&format!("{pay} --from keys/payer.key"));
+        assert_eq!(devnet.get_balance(&recipient), "5");
+    }
+}
+
+#[test]
+fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
+    let fixture = Fixture::unpack("0.4.0");
+    let directory = fixture.directory().join("chain");
+    let cluster = LocalCluster::resume(&directory, create_local_options()).unwrap();
+    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
+    // Runs a step as an operator whose machine has only `validator`, and returns its error.
+    let run_step = |validator: u16, step: &str| {
+        let mut others = supervisor.list_nodes();
+        others.retain(|&node| Some(node) != deployment.topology.find_consensus_node(validator));
+        let paths = others.iter().map(|&node| deployment.get_config_path(node));
+        paths
+            .clone()
+            .for_each(|path| fs::rename(&path, path.with_extension("remote")).unwrap());
+        let output = crate::common::create_command(&directory, &format!("upgrade {step}"))
+            .output()
+            .unwrap();
+        paths.for_each(|path| fs::rename(path.with_extension("remote"), &path).unwrap());
+        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
+    };
+    let assert_refusal = |validator, step, expected| {
+        let error = run_step(validator, step).expect(step);
+        assert!(error.contains::<&str>(expected), "{error}");
+    };
+    assert_eq!(run_step(3, "propose --plan outdated"), None);
+    assert_refusal(1, "approve --plan outdated", "that may be final");
+    assert_eq!(run_step(1, "propose --plan plan"), None);
+    assert_refusal(1, "approve --plan plan", "is empty, restored or damaged");
+    rubicon_deploy::confirm_local_start(deployment).unwrap();
+    for validator in 1..4 {
+        assert_refusal(validator, "apply --plan plan", "it needs 3");
+        assert_eq!(run_step(validator, "approve --plan plan"), None);
+    }
+    for validator in [1, 2, 3, 1] {
+        assert_eq!(run_step(validator, "apply --plan plan"), None);
+    }
+
+    rubicon_deploy::confirm_local_start(deployment).unwrap();
+    supervisor.start_all().unwrap();
+    supervisor.wait_until_ready(TIMEOUT).unwrap();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_new_payment("1006007");
+    assert!(!fixture.is_upgrade_requested());
+}
+
+/// The fixture's last block has debits, and two validators have lost its finalization as in a power loss.
+/// A second recovery has the same parent, which only the first one's start proves, even if only the retired stores are left.
+#[test]
+fn recovery_keeps_a_final_block_that_every_disk_holds_only_as_notarized() {
+    for (recovery_count, loses_new_stores) in [(1, false), (2, false), (2, true)] {
+        let fixture = Fixture::unpack("0.4.0");
+        let directory = fixture.directory().join("chain");
+        for name in ["verifier-0-0", "collator-0", "collator-1"] {
+            fs::remove_dir_all(directory.join(format!("nodes/{name}/data"))).unwrap();
+        }
+        let report = parse_json(&run_command(
+            &directory,
+            "recover inspect --no-archive --json",
+        ));
+        let final_height = &fixture.expected["master_heights"]["verifier-0-0"];
+        let sources = report["sources"].as_array().unwrap();
+        assert!((sources.iter()).all(|source| source["tip"]["height"] != *final_height));
+        assert_eq!(report["branches"][0]["restorable"]["height"], *final_height);
+        for index in 0..recovery_count {
+            if index > 0 && loses_new_stores {
+                let script = "find nodes/[cv]*/data -maxdepth 1 -type f -delete";
+                let status = Command::new("sh")
+                    .args(["-c", script])
+                    .current_dir(&directory)
+                    .status();
+                assert!(status.unwrap().success());
+            }
+            run_command(&directory, "recover resume --no-archive");
+        }
+        let devnet = Devnet::start(fixture.directory(), "");
+        fixture.check_resends();
+        fixture.check_new_payment("1006007");
+        assert!(devnet.stop(Signal::TERM));
+        fixture.check_parquet_export();
+    }
+}
+
+#[test]
+fn bounced_payment_of_version_1_is_not_settled() {
+    let directory = TempDir::new().unwrap();
+    let fixture = concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/tests/fixtures/chain-0.3.0.tar.gz"
+    );
+    let status = Command::new("tar")
+        .args(["-xzf", fixture, "chain/genesis.json", "proofs/bounced.json"])
+        .current_dir(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    let report = run_command(
+        directory.path(),
+        "verify proofs/bounced.json --genesis chain/genesis.json",
+    );
+    assert!(
+        !report.contains("is settled"),
+        "a bounced payment of version 1 verifies as settled: {report}"
+    );
+}
