@@ -64,7 +64,8 @@ impl Cluster {
             .filter_map(|node| node.api_url.as_ref()))
         .take(1)
         .collect();
-        let client = Client::connect_direct(&urls).await?;
+        let chain_id = local.0.supervisor.deployment().genesis.compute_chain_id();
+        let client = Client::connect_direct(&urls, &chain_id).await?;
         Ok(Self {
             client,
             topology,
@@ -75,10 +76,16 @@ impl Cluster {
     }
 
     /// Connects to a running test chain, retrying until `timeout` while it starts.
+    /// The chain is that of the first of `urls`, and not of whichever answers first.
     pub async fn connect(urls: &[String], timeout: Duration) -> Result<Self> {
+        let first_url = urls.first().context("--api is missing")?;
+        let connect = async || {
+            let chain_id = *Client::connect(first_url).await?.chain_id();
+            Client::connect_direct(urls, &chain_id).await
+        };
         let deadline = tokio::time::Instant::now() + timeout;
         let client = loop {
-            match Client::connect_direct(urls).await {
+            match connect().await {
                 Err(error) if error.is_retryable() && tokio::time::Instant::now() < deadline => {
                     tokio::time::sleep(Duration::from_millis(250)).await;
                 }

@@ -54,7 +54,8 @@ pub struct RunOptions {
     #[arg(long, conflicts_with = "api", help_heading = "Local cluster")]
     pub archiver: bool,
 
-    /// Use the running test chain with this gateway or collator. May be repeated.
+    /// Use the running test chain with this gateway or collator. May be repeated; the first one
+    /// decides the chain id.
     #[arg(long, value_name = "URL", help_heading = "Running cluster")]
     pub api: Vec<String>,
     /// Submit through this gateway instead of straight to the collators. May be repeated; the

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, Hash, ShardId};
 use tokio::sync::{OnceCell, Semaphore};
@@ -82,23 +83,49 @@ pub(crate) struct Route {
 }
 
 impl Client {
-    /// Connects to the gateway at `url`, and sends every call through it.
+    /// Connects to the gateway at `url`, and sends every call through it. The genesis is that
+    /// gateway's, unless [`pin_chain`](Self::pin_chain) checks it.
     pub async fn connect(url: &str) -> Result<Self, ClientError> {
         let gateway = Arc::new(Server::new(url)?);
         Self::build(fetch_chain_info(&gateway).await?, Some(gateway))
     }
 
-    /// Learns the deployment from whichever of `urls` (gateways or collators) answers first, and
-    /// then talks straight to the collators and indexers. False URLs can delay results, but not change them.
-    pub async fn connect_direct(urls: &[impl AsRef<str>]) -> Result<Self, ClientError> {
-        if urls.is_empty() {
-            return Err(ClientError::new(Code::InvalidArgument, "urls is empty"));
+    /// Learns the deployment from the first of `urls` (gateways or collators) that answers with the
+    /// genesis of `chain_id`, and then talks straight to the collators and indexers. Every result is
+    /// verified against that genesis, so a Byzantine server can delay results, but not change them.
+    ///
+    /// # Errors
+    ///
+    /// Fails if no server describes `chain_id`, and names each server's error. The code is
+    /// `UNAVAILABLE` if any server was unreachable.
+    pub async fn connect_direct(
+        urls: &[impl AsRef<str>],
+        chain_id: &Hash,
+    ) -> Result<Self, ClientError> {
+        let connect = async |url: &str| {
+            let chain_info = fetch_chain_info(&Server::new(url)?).await?;
+            Self::from_chain_info(chain_info)
+                .and_then(|client| client.pin_chain(chain_id))
+                .map_err(|error| ClientError::new(error.code, format!("{url}: {}", error.message)))
+        };
+        let mut attempts =
+            FuturesUnordered::from_iter(urls.iter().map(|url| connect(url.as_ref())));
+        let (mut code, mut messages) = (Code::InvalidArgument, Vec::new());
+        while let Some(attempt) = attempts.next().await {
+            match attempt {
+                Ok(client) => return Ok(client),
+                Err(error) => {
+                    if code != Code::Unavailable {
+                        code = error.code;
+                    }
+                    messages.push(error.message);
+                }
+            }
         }
-        let attempts = urls.iter().map(|url| {
-            let server = Server::new(url.as_ref());
-            Box::pin(async move { fetch_chain_info(&server?).await })
-        });
-        Self::from_chain_info(futures::future::select_ok(attempts).await?.0)
+        if messages.is_empty() {
+            messages.push("urls is empty".to_owned());
+        }
+        Err(ClientError::new(code, messages.join("; ")))
     }
 
     /// Fails if no client can connect to `url`, whatever answers there.
@@ -107,7 +134,7 @@ impl Client {
         Server::new(&url.replacen("https://", "http://", 1)).map(drop)
     }
 
-    /// Creates a direct client without contacting any server.
+    /// Creates a direct client without contacting any server. The caller must trust the genesis in `chain_info`.
     pub fn from_chain_info(chain_info: ChainInfo) -> Result<Self, ClientError> {
         Self::build(chain_info, None)
     }

@@ -156,10 +156,10 @@ async fn send_payments(client: Client, payments: Vec<SignedPayment>, rate: usize
 }
 
 async fn time_reads(arguments: &Arguments, addresses: &[Address]) -> Result<()> {
-    let client = match arguments.direct {
-        true => Client::connect_direct(&[&arguments.api]).await?,
-        false => Client::connect(&arguments.api).await?,
-    };
+    let mut client = Client::connect(&arguments.api).await?;
+    if arguments.direct {
+        client = Client::connect_direct(&[&arguments.api], client.chain_id()).await?;
+    }
     let payment = find_payment(&client).await?;
     let locators =
         [Some(&payment.sender()), None].map(|sender| PaymentLocator::from_id(payment.id(), sender));

@@ -21,7 +21,8 @@ async fn main() -> anyhow::Result<()> {
     let [url, first_height, last_height] = &arguments[..] else {
         anyhow::bail!("usage: measure_receipts API_URL FIRST_HEIGHT LAST_HEIGHT");
     };
-    let client = Client::connect_direct(&[url]).await?;
+    let chain_id = *Client::connect(url).await?.chain_id();
+    let client = Client::connect_direct(&[url], &chain_id).await?;
     let mut payments = list_payments(&client, first_height.parse()?, last_height.parse()?).await?;
     println!("sampling from {} payments", payments.len());
     payments.shuffle(&mut rand::rng());

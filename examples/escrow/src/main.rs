@@ -68,9 +68,8 @@ async fn run_demo(directory: &Path) -> Result<()> {
         .supervisor
         .wait_until_ready(Duration::from_secs(60))?;
     let deployment = cluster.supervisor.deployment();
-    let client = Client::connect_direct(&deployment.list_api_urls())
-        .await?
-        .pin_chain(&deployment.genesis.compute_chain_id())?;
+    let chain_id = deployment.genesis.compute_chain_id();
+    let client = Client::connect_direct(&deployment.list_api_urls(), &chain_id).await?;
 
     let actions = [
         Action::Open {

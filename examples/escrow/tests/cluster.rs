@@ -120,7 +120,9 @@ async fn escrow_is_released_once_across_shards_after_the_collators_lose_their_di
     let accounts = list_full_accounts().chain([(payer.address(), account)]);
     let (_directory, cluster) = start_cluster(accounts)?;
     let supervisor = &cluster.supervisor;
-    let client = Client::connect_direct(&supervisor.deployment().list_api_urls()).await?;
+    let chain_id = supervisor.deployment().genesis.compute_chain_id();
+    let client =
+        Client::connect_direct(&supervisor.deployment().list_api_urls(), &chain_id).await?;
     let sign = |sequence, action| sign_action(&client, &payer, sequence, action);
     let open = |amount, deadline_ms| Action::Open {
         payee,
@@ -186,7 +188,8 @@ async fn recovery_keeps_an_open_escrow_after_every_validator_has_lost_its_disk()
     };
     let (directory, cluster) = start_cluster([(payer.address(), account)])?;
     let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
-    let client = Client::connect_direct(&deployment.list_api_urls()).await?;
+    let chain_id = deployment.genesis.compute_chain_id();
+    let client = Client::connect_direct(&deployment.list_api_urls(), &chain_id).await?;
     let open = Action::Open {
         payee,
         amount: 250,

@@ -35,7 +35,7 @@ impl Load {
             .get_gateway_url()
             .context("the chain has no gateway")?;
         let load = Self {
-            client: Client::connect_direct(&[url]).await?,
+            client: Client::connect_direct(&[url], &deployment.genesis.compute_chain_id()).await?,
             payments: Arc::default(),
         };
         let (sender, mut receiver) = load.client.open_stream(StreamOptions::default());

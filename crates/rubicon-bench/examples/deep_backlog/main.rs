@@ -140,7 +140,8 @@ fn main() -> Result<()> {
     };
     let runtime = tokio::runtime::Runtime::new()?;
     runtime.block_on(async {
-        let client = Client::connect_direct(&urls).await?;
+        let chain_id = supervisor.deployment().genesis.compute_chain_id();
+        let client = Client::connect_direct(&urls, &chain_id).await?;
         let mut traffic = Traffic::connect(&client, arguments.shape, SEED, ACCOUNT_COUNT)?;
         set_ignores_back_pressure(true)?;
         let queued_count = traffic

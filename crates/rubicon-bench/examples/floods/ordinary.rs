@@ -27,7 +27,7 @@ pub async fn measure_latency(chain: &Arc<Chain>, payment_count: usize) -> Result
     let clients = [
         None,
         Some(Client::connect(url).await?),
-        Some(Client::connect_direct(&[url]).await?),
+        Some(Client::connect_direct(&[url], &chain.id).await?),
     ];
     let mut schedule = interval(Duration::from_secs(1) / PAYMENTS_PER_S as u32);
     let mut payments = JoinSet::new();

@@ -48,7 +48,7 @@ fn create_recipient(index: u64) -> Address {
 
 /// Fills several blocks with payouts, which also fill one bucket and one statement.
 pub async fn create_history(chain: &Chain) -> Result<()> {
-    let client = Client::connect_direct(&[chain.get_url(RoleKind::Gateway)]).await?;
+    let client = Client::connect_direct(&[chain.get_url(RoleKind::Gateway)], &chain.id).await?;
     let (mut sender, mut receiver) = client.open_stream(StreamOptions::default());
     let sign_payout = |sequence| {
         let indexes = sequence * TRANSFERS_PER_PAYOUT..(sequence + 1) * TRANSFERS_PER_PAYOUT;

@@ -9,6 +9,7 @@ mod mock;
 mod pay_timeout;
 mod pruned_proofs;
 mod retired_keys;
+mod root_of_trust;
 mod settlement_probes;
 mod spare_indexers;
 mod unusable_servers;

@@ -14,10 +14,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetMasterBlockRequest, GetMasterBlockResponse, GetSettlementRequest, GetSettlementResponse,
-    GetStatementRequest, GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, Reason,
-    StatementPage, SubmitPaymentRequest, SubmitRequest, SubmitResponse, WatchAccountRequest,
-    WatchRoutingRequest,
+    GetChainInfoRequest, GetMasterBlockRequest, GetMasterBlockResponse, GetSettlementRequest,
+    GetSettlementResponse, GetStatementRequest, GetStatusRequest, MasterSummary, PaymentResult,
+    PaymentStatus, Reason, StatementPage, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
+    WatchAccountRequest, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_ledger::{Action, PaymentContent, SignedPayment};
@@ -137,6 +137,7 @@ pub fn sign_action(sequence: u64, action: Action, expires_at_ms: u64) -> SignedP
 
 pub struct Collator {
     pub summary: watch::Sender<MasterSummary>,
+    pub chain_infos: Calls<GetChainInfoRequest, ChainInfo>,
     pub submissions: Calls<Streaming<SubmitRequest>, SubmitResponse>,
     pub payments: Calls<SubmitPaymentRequest, PaymentResult>,
     pub master_blocks: Calls<GetMasterBlockRequest, GetMasterBlockResponse>,
@@ -218,6 +219,10 @@ impl Rubicon for Collator {
         request: Request<WatchAccountRequest>,
     ) -> Reply<BoxStream<StatementPage>> {
         Ok(Response::new(self.subscriptions.add_call(request)))
+    }
+
+    async fn get_chain_info(&self, request: Request<GetChainInfoRequest>) -> Reply<ChainInfo> {
+        self.chain_infos.wait_for_response(request).await
     }
 
     async fn submit_payment(&self, request: Request<SubmitPaymentRequest>) -> Reply<PaymentResult> {
@@ -339,6 +344,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
     let collators = std::array::from_fn(|_| {
         let collator = Arc::new(Collator {
             summary: watch::Sender::default(),
+            chain_infos: Calls::new(),
             submissions: Calls::new(),
             payments: Calls::new(),
             master_blocks: Calls::new(),
