@@ -59,9 +59,9 @@ impl Deployment {
             peer_address: format!("{address}:{peer_port}"),
             admin_address: format!("{address}:{}", peer_port + 1),
             api_url: None,
+            site: self.get_entry(sibling).site.clone(),
         };
-        let node = NodeId(self.topology.nodes.len() as u16);
-        self.topology.nodes.push(entry.clone());
+        let node = self.topology.add_node(entry.clone());
         files::write_toml(&self.get_config_path(node), &config)?;
         host_file.nodes.push(ARCHIVER_NAME.into());
         files::write_toml(&self.get_host_path(host), &host_file)?;

@@ -327,6 +327,7 @@ fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
             peer_address: String::new(),
             admin_address: String::new(),
             api_url: None,
+            site: None,
         };
         node.ports
             .advertise(&hosts.hosts[node.host_index], &mut entry);

@@ -90,12 +90,24 @@ struct FabricState {
     hosts: BTreeMap<NodeId, NodeId>,
     default_conditions: LinkConditions,
     link_conditions: BTreeMap<(NodeId, NodeId), LinkConditions>,
+    /// The index of each node's site in `site_round_trips_ms`.
+    sites: BTreeMap<NodeId, usize>,
+    site_round_trips_ms: Vec<Vec<u64>>,
+    /// The bytes sent, by the sender's and the recipient's site.
+    site_bytes: BTreeMap<(usize, usize), u64>,
     blocked_links: BTreeSet<(NodeId, NodeId)>,
     /// Tasks to wake when a link is unblocked. A list, so that they wake in a reproducible order.
     blocked_tasks: Vec<oneshot::Sender<()>>,
     uplinks: BTreeMap<NodeId, AccessLink>,
     downlinks: BTreeMap<NodeId, AccessLink>,
     filter: Option<Filter>,
+}
+
+impl FabricState {
+    fn get_sites(&self, sender: NodeId, recipient: NodeId) -> (usize, usize) {
+        let get_site = |node| self.sites.get(&node).copied().unwrap_or(0);
+        (get_site(sender), get_site(recipient))
+    }
 }
 
 #[derive(Default)]
@@ -199,6 +211,22 @@ impl Fabric {
             .lock()
             .link_conditions
             .insert((sender, recipient), conditions);
+    }
+
+    /// Puts `node` in the site with index `site`. By default, every node is in site 0.
+    pub fn set_site(&self, node: NodeId, site: usize) {
+        self.state.lock().sites.insert(node, site);
+    }
+
+    /// Sets the round trips between sites, with a row and a column for each. A link's latency is
+    /// then at least half of its sites' round trip, whatever its [`LinkConditions`].
+    pub fn set_site_round_trips_ms(&self, round_trips_ms: Vec<Vec<u64>>) {
+        self.state.lock().site_round_trips_ms = round_trips_ms;
+    }
+
+    /// Returns the number of bytes that the nodes of site `source` have sent to those of `destination`.
+    pub fn get_site_bytes(&self, source: usize, destination: usize) -> u64 {
+        (self.state.lock().site_bytes.get(&(source, destination))).map_or(0, |bytes| *bytes)
     }
 
     /// Limits the total rate at which `node` sends; `None` removes the limit.
@@ -327,7 +355,10 @@ impl Path {
         let conditions = conditions.unwrap_or(&state.default_conditions);
         let jitter_us = runtime.random_u64() % (conditions.jitter.as_micros() as u64 + 1);
         let is_lost = runtime.random_u64() % 100 < u64::from(conditions.loss_percent);
-        conditions.latency.as_micros() as u64
+        let (source, destination) = state.get_sites(self.sender, self.recipient);
+        let site_latency_us =
+            (state.site_round_trips_ms.get(source)).map_or(0, |row| row[destination] * 1000 / 2);
+        site_latency_us.max(conditions.latency.as_micros() as u64)
             + jitter_us
             + u64::from(is_lost) * RETRANSMISSION_DELAY_US
     }
@@ -336,6 +367,8 @@ impl Path {
     /// `byte_count` more bytes.
     fn reserve_links(&self, now_us: MonotonicUs, byte_count: u64) -> MonotonicUs {
         let mut state = self.fabric.state.lock();
+        let sites = state.get_sites(self.sender, self.recipient);
+        *state.site_bytes.entry(sites).or_default() += byte_count;
         let sent_at_us =
             (state.uplinks.entry(self.sender).or_default()).reserve_bytes(now_us, byte_count);
         let downlink = state.downlinks.entry(self.recipient).or_default();

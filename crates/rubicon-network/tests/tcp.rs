@@ -39,6 +39,7 @@ async fn create_topology() -> (Topology, [TcpListener; 2]) {
             peer_address: listener.local_addr().unwrap().to_string(),
             admin_address: String::new(),
             api_url: None,
+            site: None,
         });
     (
         Topology::new(nodes.collect()),

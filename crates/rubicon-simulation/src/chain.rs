@@ -49,6 +49,9 @@ pub struct ChainParameters {
     pub recent_block_count: usize,
     /// The archivers and indexers at the end of the topology. A script starts their processes.
     pub history_roles: Vec<Role>,
+    /// The round trips between sites, with a row and a column for each. Empty means one site without
+    /// a label. Validator, collator and history role N are in site N modulo the number of sites.
+    pub site_round_trips_ms: Vec<Vec<u64>>,
 }
 
 impl Default for ChainParameters {
@@ -68,6 +71,7 @@ impl Default for ChainParameters {
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
             recent_block_count: 0,
             history_roles: Vec::new(),
+            site_round_trips_ms: Vec::new(),
         }
     }
 }
@@ -327,8 +331,13 @@ fn derive_accounts(parameters: &ChainParameters, shard: ShardId) -> Vec<SecretKe
 
 fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology {
     let verifiers_per_validator = parameters.verifiers_per_validator;
-    let collators = (0..genesis.config.collators.len() as u16)
-        .map(|index| (format!("collator-{index}"), Role::Collator { index }));
+    let collators = (0..genesis.config.collators.len() as u16).map(|index| {
+        (
+            format!("collator-{index}"),
+            Role::Collator { index },
+            usize::from(index),
+        )
+    });
     let verifiers = (0..genesis.config.validators.len() as u16).flat_map(|validator| {
         (0..verifiers_per_validator).map(move |process| {
             let is_assigned = |shard: &ShardId| {
@@ -346,13 +355,16 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
                 shards,
                 runs_consensus: process == 0,
             };
-            (format!("verifier-{validator}-{process}"), role)
+            let name = format!("verifier-{validator}-{process}");
+            (name, role, usize::from(validator))
         })
     });
     let history_nodes = (parameters.history_roles.iter().enumerate())
-        .map(|(index, role)| (format!("history-{index}"), *role));
-    let create_entry =
-        |(name, role)| NodeEntry::new(name, role, derive_role_key(role).public_key());
+        .map(|(index, role)| (format!("history-{index}"), *role, index));
+    let create_entry = |(name, role, index)| NodeEntry {
+        site: parameters.get_site_label(index),
+        ..NodeEntry::new(name, role, derive_role_key(role).public_key())
+    };
     Topology::new(
         collators
             .chain(verifiers)

@@ -100,6 +100,8 @@ impl Cluster {
             events,
             context,
         }));
+        (cluster.fabric)
+            .set_site_round_trips_ms(cluster.chain.parameters.site_round_trips_ms.clone());
         let weak_state = Arc::downgrade(&cluster.0);
         cluster
             .fabric
@@ -163,6 +165,7 @@ impl Cluster {
         process.set_cpu(self.chain.parameters.cpu);
         process.set_boot_id(machine.boot_id);
         machine.process = Some(process);
+        self.fabric.set_site(id, self.chain.get_site(id));
         let network = self.fabric.start_node(&runtime, id);
         if id >= NodeId::FIRST_JOINED && machine.membership.is_none() {
             machine.membership = self.chain.get_current_topology().get_membership().cloned();

@@ -24,6 +24,7 @@ mod random_archive;
 mod random_scenario;
 mod reconfiguration;
 mod settlement;
+mod sites;
 mod test_peer;
 mod traffic;
 

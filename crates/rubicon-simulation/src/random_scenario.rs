@@ -149,6 +149,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
     let mut parameters = ChainParameters {
         cpu: SimulatedCpu::default(),
         history_roles: Vec::new(),
+        site_round_trips_ms: Vec::new(),
         shard_count,
         validator_count,
         committee_size: if rng.random_bool(0.3) {
@@ -191,6 +192,16 @@ fn draw_parameters(seed: u64) -> ChainParameters {
     }
     if rng.random_bool(0.6) {
         parameters.history_roles = vec![Role::Archiver { shards: None }; rng.random_range(1..=2)];
+    }
+    if matches!(seed % 5, 2 | 4) {
+        let layouts = [
+            ChainParameters::create_continent_sites(),
+            ChainParameters::create_world_sites(),
+        ];
+        parameters.site_round_trips_ms = layouts.choose(&mut rng).cloned().unwrap_or_default();
+        let site_count = rng.random_range(2..=parameters.site_round_trips_ms.len());
+        parameters.site_round_trips_ms.truncate(site_count);
+        (parameters.site_round_trips_ms.iter_mut()).for_each(|row| row.truncate(site_count));
     }
     parameters
 }
@@ -411,6 +422,10 @@ fn draw_targets(cluster: &Cluster) -> Vec<NodeId> {
         cluster.chain.list_nodes(),
         cluster.choose_item(&cluster.chain.list_shards()),
     );
+    if cluster.chain.parameters.site_round_trips_ms.len() > 1 && cluster.draw_percent(25) {
+        let site = cluster.chain.get_site(cluster.choose_item(&nodes));
+        return cluster.chain.list_site_nodes(site);
+    }
     match cluster.draw_number(0..=11) {
         0 => nodes,
         1..=2 => draw_subset(cluster, nodes),

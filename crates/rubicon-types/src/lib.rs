@@ -84,7 +84,9 @@ pub use settlement::{
 };
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
-pub use topology::{MemberStatus, NodeEntry, NodeId, Placement, Role, Topology};
+pub use topology::{
+    DEFAULT_SITE, MemberStatus, NodeEntry, NodeId, Placement, Role, SiteId, Topology,
+};
 pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
 
 /// The block interval. Ticks are the multiples of this value on the wall clock.

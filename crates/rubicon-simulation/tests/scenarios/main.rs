@@ -28,6 +28,7 @@ mod restores;
 mod retired_keys;
 mod seeds;
 mod silent_providers;
+mod sites;
 mod slow_links;
 mod slow_restarts;
 mod sync;

@@ -4,6 +4,7 @@
 //! that joined later, and derives every replica's role from its member's key.
 
 mod placement;
+mod sites;
 #[cfg(test)]
 mod tests;
 
@@ -13,6 +14,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 pub use self::placement::{MemberStatus, Placement};
+use self::sites::SiteIndex;
+pub use self::sites::{DEFAULT_SITE, SiteId};
 use crate::{BaseConfig, EpochConfig, Genesis, Membership, PublicKey, ShardId, ShardSet};
 
 /// A process's index in [`Topology::nodes`], or the identifier that the chain assigned when it joined.
@@ -99,6 +102,9 @@ pub struct NodeEntry {
     /// The URL of the client API. Verifiers have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_url: Option<String>,
+    /// The name of the process's site. `None` is [`DEFAULT_SITE`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
 }
 
 impl NodeEntry {
@@ -111,17 +117,24 @@ impl NodeEntry {
             peer_address: String::new(),
             admin_address: String::new(),
             api_url: None,
+            site: None,
         }
+    }
+
+    /// The name of the process's site.
+    pub fn get_site_name(&self) -> &str {
+        self.site.as_deref().unwrap_or(DEFAULT_SITE)
     }
 }
 
 /// Every process of a deployment. Stored as JSON.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(from = "TopologyFile")]
 pub struct Topology {
     /// [`Topology::FORMAT_VERSION`].
     pub format_version: u32,
     /// The processes of the file, indexed by [`NodeId`], with their roles in the genesis.
+    /// Sites are indexed on construction, so extend it only through [`Self::add_node`].
     pub nodes: Vec<NodeEntry>,
     /// If set, it replaces the collators and verifiers in `nodes`.
     #[serde(skip)]
@@ -129,6 +142,25 @@ pub struct Topology {
     /// The collators and verifiers of `membership`.
     #[serde(skip)]
     placements: BTreeMap<NodeId, Placement>,
+    #[serde(skip)]
+    sites: SiteIndex,
+}
+
+/// The stored fields of a [`Topology`].
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct TopologyFile {
+    format_version: u32,
+    nodes: Vec<NodeEntry>,
+}
+
+impl From<TopologyFile> for Topology {
+    fn from(file: TopologyFile) -> Self {
+        Self {
+            format_version: file.format_version,
+            ..Self::new(file.nodes)
+        }
+    }
 }
 
 impl Topology {
@@ -137,22 +169,39 @@ impl Topology {
 
     /// The topology of a genesis.
     pub fn new(nodes: Vec<NodeEntry>) -> Self {
-        Self {
+        let mut topology = Self {
             format_version: Self::FORMAT_VERSION,
-            nodes,
+            nodes: Vec::with_capacity(nodes.len()),
             membership: None,
             placements: BTreeMap::new(),
+            sites: SiteIndex::default(),
+        };
+        for entry in nodes {
+            topology.add_node(entry);
         }
+        topology
+    }
+
+    /// Appends a process to those of the file, and returns its identifier.
+    pub fn add_node(&mut self, entry: NodeEntry) -> NodeId {
+        let node = NodeId(self.nodes.len() as u16);
+        self.sites.add_node(node, &entry);
+        self.nodes.push(entry);
+        node
     }
 
     /// This topology with the collators and verifiers of `membership`.
     #[must_use]
     pub fn apply_membership(&self, genesis: &Genesis, membership: &Membership) -> Self {
-        Self {
+        let mut topology = Self {
             membership: Some(membership.clone()),
             placements: placement::compute_placements(&self.nodes, &genesis.config, membership),
             ..Self::new(self.nodes.clone())
+        };
+        for (node, placement) in topology.placements.range(NodeId::FIRST_JOINED..) {
+            topology.sites.add_node(*node, &placement.entry);
         }
+        topology
     }
 
     /// This topology with the members of `config` as the active ones. It lacks the processes of
@@ -215,6 +264,22 @@ impl Topology {
     /// The status of `node`, unless it is unknown or retired.
     pub fn get_status(&self, node: NodeId) -> Option<MemberStatus> {
         Some(self.find_entry(node)?.1)
+    }
+
+    /// The site of `node`, or the first site if `node` is unknown.
+    pub fn get_site(&self, node: NodeId) -> SiteId {
+        self.sites.get_site(node)
+    }
+
+    /// The sites' names, indexed by [`SiteId`]. A site may have no active process left.
+    pub fn get_site_names(&self) -> &[String] {
+        &self.sites.names
+    }
+
+    /// The site called `name`.
+    pub fn find_site(&self, name: &str) -> Option<SiteId> {
+        let index = self.sites.names.iter().position(|known| known == name)?;
+        Some(SiteId(index as u16))
     }
 
     /// Whether the chain no longer needs `node`, which was one of its processes.

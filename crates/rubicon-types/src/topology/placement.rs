@@ -97,6 +97,7 @@ fn group_joined_processes(membership: &Membership) -> BTreeMap<PublicKey, Proces
             peer_address: process.peer_address.clone(),
             admin_address: process.admin_address.clone(),
             api_url: process.api_url.clone(),
+            site: None,
         };
         members
             .entry(process.member_key)

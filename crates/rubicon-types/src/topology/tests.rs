@@ -162,3 +162,25 @@ fn only_the_processes_of_new_members_are_admitted() {
     assert!(admit_processes(&current, &[]).is_empty());
     assert_eq!(admit_processes(&next, &processes), [FIRST + 1]);
 }
+
+#[test]
+fn sites_are_indexed_in_the_order_of_their_first_processes() {
+    let mut nodes = create_chain().1.nodes;
+    for (index, site) in [(0, "west"), (1, "east"), (3, "west")] {
+        nodes[index].site = Some(site.into());
+    }
+    let stored = serde_json::to_string(&Topology::new(nodes)).unwrap();
+    let topology: Topology = serde_json::from_str(&stored).unwrap();
+    assert_eq!(topology.get_site_names(), ["west", "east", DEFAULT_SITE]);
+    let sites = [0, 1, 2, 3].map(|id| topology.get_site(NodeId(id)).0);
+    assert_eq!(sites, [0, 1, 2, 0]);
+    assert_eq!(topology.find_site("east"), Some(SiteId(1)));
+}
+
+#[test]
+fn topology_without_labels_has_one_site_and_stores_none() {
+    let stored = serde_json::to_string(&create_chain().1).unwrap();
+    assert!(!stored.contains("site"), "{stored}");
+    let topology: Topology = serde_json::from_str(&stored).unwrap();
+    assert_eq!(topology.get_site_names(), [DEFAULT_SITE]);
+}
