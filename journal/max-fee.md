@@ -24,6 +24,22 @@ So batches with a `max_fee` have a new tag, and the old tag still ignores them.
 
 Under version 2, a block with such a payment is invalid. The outcome `invalid` would have been less code, but 0.4.0 could not decode that block.
 
+## Payments without a maximum
+
+A fault check signed a payment of 1,000 without `max_fee`, and raised the fee. The payment failed and cost 999,500. Such a payment does not
+show when it was sent. But it is refused while its expiry is over `max_payment_lifetime_ms` away, which bounds that time.
+
+| Option | Verdict |
+|---|---|
+| Require `max_fee` | Breaks every signer of the first format |
+| Charge it the old fee | Omitting `max_fee` would evade every increase for 24 hours, and an increase is the defence against spam |
+| Limit it by the lowest fee ever | Needs no times, but one large increase would end the first format for good |
+| Refuse it above twice the lowest fee since its earliest sending | An ordinary change, such as the tests' from 1 to 7, would stop those signers for 24 hours |
+| The same, above ten times | Chosen. It is one comparison with the expiry, since only the last far lower fee matters |
+
+For now only honest owners apply the rule, and count a fee as replaced when they load the revision, which records no time. A Byzantine
+owner can evade that, so it must become a rule of execution in protocol version 5, with the time in the revision.
+
 ## Forwarding
 
 Making the removal of a rule free would let an empty account send free payments. Instead the share is limited to `balance + amount - fee`,

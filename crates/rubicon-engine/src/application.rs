@@ -28,6 +28,16 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// those three, and not declared costs or the messages that an external emits.
     fn create_executor(&self, config: &EpochConfig) -> Self::Executor;
 
+    /// Like [`create_executor`](Self::create_executor), for rules that depend on the chain's earlier
+    /// fees, oldest first.
+    fn create_revised_executor(
+        &self,
+        config: &EpochConfig,
+        _replaced_fees: &[ReplacedFee],
+    ) -> Self::Executor {
+        self.create_executor(config)
+    }
+
     /// Decodes the external at the start of `bytes`, and advances past it. Its `as_ref` must return
     /// exactly the bytes that were read, and its id must cover `chain_id`.
     fn decode_prefix(chain_id: &Hash, bytes: &mut Bytes) -> Result<ExternalOf<Self>, DecodeError>;
@@ -189,6 +199,15 @@ pub trait Application: Clone + Send + Sync + 'static {
 
 /// The engine of the application `A`.
 pub type EngineOf<A> = Engine<<A as Application>::Executor>;
+
+/// A fee that was in force until a revision replaced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplacedFee {
+    /// See [`EpochConfig::fee`].
+    pub fee: u64,
+    /// No earlier than the time of the revision's master block.
+    pub replaced_at_ms: u64,
+}
 
 /// The fields of an external by which a mempool orders and expires it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_engine::{
-    AccountSummary, Application, Debit, OutcomeClass, RuleViolation, SenderStatus,
+    AccountSummary, Application, Debit, OutcomeClass, ReplacedFee, RuleViolation, SenderStatus,
 };
 use rubicon_types::{Address, DecodeError, EpochConfig, Hash, Slice};
 
@@ -22,6 +22,14 @@ impl Application for PaymentsApplication {
 
     fn create_executor(&self, config: &EpochConfig) -> Payments {
         Payments::new(config)
+    }
+
+    fn create_revised_executor(
+        &self,
+        config: &EpochConfig,
+        replaced_fees: &[ReplacedFee],
+    ) -> Payments {
+        Payments::new(config).with_replaced_fees(replaced_fees)
     }
 
     #[inline]
@@ -117,7 +125,8 @@ impl Application for PaymentsApplication {
 
     #[inline]
     fn exceeds_max_fee(executor: &Payments, payment: &SignedPayment) -> bool {
-        exceeds_max_fee(payment, executor.compute_fee(payment))
+        let fee = executor.compute_fee(payment);
+        exceeds_max_fee(payment, fee) || executor.exceeds_implicit_max_fee(payment, fee)
     }
 
     #[inline]

@@ -6,7 +6,7 @@
 //! | 3 | `max_fee`; key changes with their own sequence numbers; a forwarding account keeps one fee |
 //! | 4 | `nonce`; bounces from addresses that are no curve points; payments with the key sequence |
 
-use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
+use rubicon_engine::{Cost, Executor, Outbox, ReplacedFee, SizeBounds, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
@@ -19,6 +19,9 @@ use crate::{
 
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
+
+/// A payment without `max_fee` allows this multiple of the lowest fee at which it can have been sent.
+const IMPLICIT_MAX_FEE_FACTOR: u64 = 10;
 
 /// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
 #[inline]
@@ -74,6 +77,8 @@ pub struct Payments {
     pub protocol_version: u32,
     /// See [`EpochConfig::fee`].
     pub fee: u64,
+    /// A payment without `max_fee` that expires earlier can have been sent at a far lower fee.
+    pub min_expiry_without_max_fee_ms: u64,
     /// See [`EpochConfig::max_payment_lifetime_ms`].
     pub max_payment_lifetime_ms: u64,
     /// See [`EpochConfig::execution_rounds`].
@@ -92,6 +97,7 @@ impl Payments {
         Self {
             protocol_version: rubicon_types::get_rules_version(config.protocol_version),
             fee: config.fee,
+            min_expiry_without_max_fee_ms: 0,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
             execution_rounds: config.execution_rounds,
             issuer: config.money.issuer,
@@ -101,6 +107,30 @@ impl Payments {
                 min_opening_amount: config.min_opening_amount,
             },
         }
+    }
+
+    /// Applies the implicit maximum fee after `replaced_fees`. A payment does not show when it was
+    /// sent, but that was at most `max_payment_lifetime_ms` before its expiry.
+    pub fn with_replaced_fees(self, replaced_fees: &[ReplacedFee]) -> Self {
+        let expiries_ms = (replaced_fees.iter())
+            .filter(|old| old.fee.max(1).saturating_mul(IMPLICIT_MAX_FEE_FACTOR) < self.fee)
+            .map(|old| (old.replaced_at_ms).saturating_add(self.max_payment_lifetime_ms));
+        Self {
+            min_expiry_without_max_fee_ms: expiries_ms.max().unwrap_or(0),
+            ..self
+        }
+    }
+
+    /// Whether `payment` has no `max_fee`, and `fee` is far above that at which it can have been sent.
+    #[inline]
+    pub(crate) fn exceeds_implicit_max_fee(
+        &self,
+        payment: &SignedPayment,
+        fee: Option<u64>,
+    ) -> bool {
+        payment.expires_at_ms() < self.min_expiry_without_max_fee_ms
+            && payment.max_fee().is_none()
+            && fee != Some(0)
     }
 
     /// The work that `payment` counts against `max_external_work`.

@@ -144,7 +144,7 @@ pub struct PaymentJson {
     /// With `set_keys`, or once `next_sequence` is 2^64 - 1: whether `sequence` is the account's `next_key_sequence`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub uses_key_sequence: bool,
-    /// The highest total fee at which the payment may execute. Without it, any fee is charged.
+    /// The highest total fee at which the payment may execute. Without it, the limit is ten times the lowest recent fee.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_fee: Option<Amount>,
     /// A random number that only changes the id, so that equal payments of different callers stay distinct.

@@ -187,7 +187,9 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::Dropped => {
             "a recovery dropped this payment or one that it resembles, and it could now pay twice; it is void once it has expired"
         }
-        Reason::FeeTooHigh => "the chain's fee exceeds the payment's max_fee",
+        Reason::FeeTooHigh => {
+            "the chain's fee exceeds the payment's max_fee, or, if it has none, ten times the lowest fee of the last 24 hours"
+        }
         Reason::UnsupportedFormat => {
             "the chain has not activated a field of the payment: max_fee and uses_key_sequence need protocol version 3, and nonce, or uses_key_sequence without set_keys, needs version 4"
         }

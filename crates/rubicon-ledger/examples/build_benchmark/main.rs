@@ -92,6 +92,7 @@ fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> Paym
         fee_account: None,
         opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
         fee: 1,
+        min_expiry_without_max_fee_ms: 0,
         max_payment_lifetime_ms: u64::MAX,
         execution_rounds,
     };

@@ -18,6 +18,7 @@ pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const EXECUTOR: Payments = Payments {
     protocol_version: 3,
     fee: 2,
+    min_expiry_without_max_fee_ms: 0,
     max_payment_lifetime_ms: 1_000_000,
     execution_rounds: 0,
     issuer: None,

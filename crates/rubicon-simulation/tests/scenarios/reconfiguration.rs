@@ -145,6 +145,37 @@ fn mistyped_fee_charges_nothing_to_a_payment_with_max_fee() {
             (999_000, (PaymentStatus::Refused, Reason::FeeTooHigh), 0),
             (2, (PaymentStatus::Debited, Reason::None), 1_002),
             (999_000, (PaymentStatus::Debited, Reason::None), 1_002),
+            // The final liveness check also sends payments without `max_fee`.
+            (2, (PaymentStatus::Debited, Reason::None), 1_002),
+        ] {
+            change_config(cluster, |config| config.fee = fee).await;
+            cluster.sleep_ms(4 * TICK_MS).await;
+            let mut session = Session::open(cluster, 100).await;
+            session.submit_payments([payment.as_bytes().clone()]).await;
+            assert_eq!(
+                list_statuses(&session.wait_for_results(cluster).await),
+                [expected]
+            );
+            assert_eq!(read_balance(cluster, 2).await, balance - debit);
+        }
+    });
+}
+
+#[test]
+fn mistyped_fee_charges_nothing_to_a_payment_without_max_fee() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let (mut content, balance) = (
+            create_content(cluster, 2, 0, 1_000),
+            read_balance(cluster, 2).await,
+        );
+        content.max_fee = None;
+        let payment = sign_content(cluster, 2, &content);
+        let refused = (PaymentStatus::Refused, Reason::FeeTooHigh);
+        for (fee, expected, debit) in [
+            (999_000, refused, 0),
+            (11, refused, 0),
+            (10, (PaymentStatus::Debited, Reason::None), 1_010),
         ] {
             change_config(cluster, |config| config.fee = fee).await;
             cluster.sleep_ms(4 * TICK_MS).await;

@@ -28,7 +28,7 @@ pub struct Arguments {
     /// Also accept a sequence number above the sender's next
     #[arg(long)]
     allow_gaps: bool,
-    /// The highest fee, or `unlimited`. --chain-id signs offline, and so requires it [default: twice the fee in force]
+    /// The highest fee, or `unlimited` to sign none, which allows ten times the lowest recent fee. --chain-id signs offline, and so requires it [default: twice the fee in force]
     #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<String>,
     /// Up to 64 bytes of text for both statements

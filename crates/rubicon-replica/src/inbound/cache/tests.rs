@@ -20,6 +20,7 @@ const EXECUTOR: Payments = Payments {
     fee_account: None,
     opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
     fee: 1,
+    min_expiry_without_max_fee_ms: 0,
     max_payment_lifetime_ms: 1,
     execution_rounds: 96,
 };
