@@ -34,6 +34,7 @@ impl Workload {
             committee_size: self.committee_size,
             verifiers_per_validator: self.verifiers_per_validator.into(),
             execution_rounds: self.execution_rounds,
+            sites: self.sites.clone(),
             test_account_count: self.accounts.into(),
             ..ChainSpec::for_test_chain(self.seed, self.shards, self.validators)
         }
@@ -52,7 +53,7 @@ impl Cluster {
         let opening_accounts = OpeningAccounts::from(&spec);
         let (options, has_faults) = (
             options.clone(),
-            !workload.faults.is_empty() || workload.round_trip_ms > 0,
+            !workload.faults.is_empty() || workload.has_round_trips(),
         );
         let local =
             tokio::task::spawn_blocking(move || start_processes(&spec, &options, has_faults))

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anstream::eprintln;
 use anyhow::{Context, Result, bail, ensure};
-use rubicon_types::{EpochConfig, MAX_SHARDS};
+use rubicon_types::{EpochConfig, MAX_SHARDS, check_site_name};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::faults::Fault;
@@ -36,6 +36,13 @@ pub struct Workload {
     /// A local cluster delays every message between two servers by half of this.
     #[serde(default)]
     pub round_trip_ms: u16,
+    /// The sites' names. Validator N and collator N are in site N modulo their number.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sites: Vec<String>,
+    /// The round trips between `sites`, with a row and a column for each. A local cluster applies
+    /// them like `round_trip_ms`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub site_round_trips_ms: Vec<Vec<u16>>,
     /// The run fails unless some shard has had this many open ranges.
     #[serde(default)]
     pub min_open_ranges: u32,
@@ -291,6 +298,7 @@ impl Workload {
             1.0,
             self.validators.into(),
         )?;
+        self.check_sites()?;
         let class_count = self.classes.len() as f64;
         check_range("the class count", class_count, 1.0, MAX_CLASSES as f64)?;
         ensure!(!self.phases.is_empty(), "the workload has no [[phase]]");
@@ -310,6 +318,52 @@ impl Workload {
         }
         for fault in &self.faults {
             (fault.validate(self)).with_context(|| format!("invalid fault at {} s", fault.at_s))?;
+        }
+        Ok(())
+    }
+
+    /// Whether a local cluster delays the messages between its servers.
+    pub(crate) fn has_round_trips(&self) -> bool {
+        self.round_trip_ms > 0 || !self.site_round_trips_ms.is_empty()
+    }
+
+    fn check_sites(&self) -> Result<()> {
+        let (site_count, rows) = (self.sites.len(), &self.site_round_trips_ms);
+        for (index, name) in self.sites.iter().enumerate() {
+            check_site_name(name)?;
+            ensure!(
+                !self.sites[..index].contains(name),
+                "site {name:?} is listed twice"
+            );
+        }
+        if rows.is_empty() {
+            return Ok(());
+        }
+        ensure!(
+            self.round_trip_ms == 0,
+            "round_trip_ms is {}, expected 0 beside site_round_trips_ms",
+            self.round_trip_ms
+        );
+        ensure!(
+            rows.len() == site_count,
+            "site_round_trips_ms has {} rows, expected one for each of the {site_count} sites",
+            rows.len()
+        );
+        for (index, (name, row)) in self.sites.iter().zip(rows).enumerate() {
+            ensure!(
+                row.len() == site_count,
+                "the row of site {name:?} in site_round_trips_ms has {} entries, expected {site_count}",
+                row.len()
+            );
+            for other in 0..index {
+                ensure!(
+                    row[other] == rows[other][index],
+                    "site_round_trips_ms has {} from {name:?} to {:?}, but {} in the other direction",
+                    row[other],
+                    self.sites[other],
+                    rows[other][index]
+                );
+            }
         }
         Ok(())
     }
@@ -434,6 +488,44 @@ pub(crate) mod tests {
         assert_eq!(workload.verifiers_per_validator, 1);
         assert_eq!(workload.classes[0].recipients, [1, 1]);
         assert_eq!(workload.classes[0].ttl_s, 30.0);
+    }
+
+    #[test]
+    fn invalid_sites_are_named_in_the_error() {
+        let text = include_str!("../../../workloads/world.toml");
+        for (old, new, expected) in [
+            ("\"oregon\"", "\"tokyo\"", "\"tokyo\" is listed twice"),
+            (
+                "\"oregon\", ",
+                "",
+                "has 5 rows, expected one for each of the 4",
+            ),
+            (
+                "[65, 2, ",
+                "[65, ",
+                "site \"oregon\" in site_round_trips_ms has 4",
+            ),
+            (
+                "[65, 2, ",
+                "[66, 2, ",
+                "66 from \"oregon\" to \"virginia\", but 65",
+            ),
+            (
+                "seed = 1",
+                "seed = 1\nround_trip_ms = 9",
+                "round_trip_ms is 9",
+            ),
+            (
+                "site = \"virginia\"",
+                "site = \"paris\"",
+                "site is \"paris\"",
+            ),
+            ("site = \"virginia\"", "", "needs a site"),
+            ("role = \"site\"", "role = \"all\"", "but role is All"),
+        ] {
+            let error = Workload::parse(&text.replace(old, new)).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
     }
 
     #[test]

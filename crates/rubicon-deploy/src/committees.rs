@@ -2,23 +2,24 @@
 
 use std::cmp::Reverse;
 
-use rubicon_master::compute_quorum;
+use rubicon_master::{compute_quorum, extend_committee};
 use rubicon_types::{Hash, ShardSet};
 
 use crate::ChainSpec;
 
-/// Draws each shard's committee from the validators with the fewest shards so far, so their
-/// shard counts differ by at most one. By symmetry, each committee alone is a uniform sample.
-pub(crate) fn draw_committees(spec: &ChainSpec) -> Vec<Vec<u16>> {
+/// Draws each shard's committee from the validators with the fewest shards so far, such that it
+/// keeps a quorum without any one of `validator_sites` if it can. With one site, the validators'
+/// shard counts differ by at most one, and by symmetry each committee alone is a uniform sample.
+pub(crate) fn draw_committees(spec: &ChainSpec, validator_sites: &[Option<&str>]) -> Vec<Vec<u16>> {
     let mut shard_counts = vec![0u8; spec.validator_count.into()];
     let draw_committee = |shard: u8| {
-        let mut members: Vec<u16> = (0..spec.validator_count).collect();
-        members.sort_by_cached_key(|&validator| {
+        let mut candidates: Vec<u16> = (0..spec.validator_count).collect();
+        candidates.sort_by_cached_key(|&validator| {
             let rank = Hash::of_value("rubicon/committee", &(spec.seed, shard, validator));
             (shard_counts[usize::from(validator)], rank)
         });
-        members.truncate(spec.get_committee_size().into());
-        members.sort_unstable();
+        let (mut members, size) = (Vec::new(), spec.get_committee_size().into());
+        extend_committee(&mut members, size, candidates, validator_sites);
         members
             .iter()
             .for_each(|&validator| shard_counts[usize::from(validator)] += 1);

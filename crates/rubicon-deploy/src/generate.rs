@@ -23,6 +23,7 @@ use crate::{
     keys::{self, NodeKey},
     opening_state::{self, OpeningAccounts, OpeningState},
     ports::{self, NodePorts},
+    sites,
 };
 
 /// Selects the files that [`create_deployment`] writes.
@@ -66,6 +67,7 @@ struct PlannedNode {
     name: String,
     role: Role,
     host_index: usize,
+    site: Option<String>,
     ports: NodePorts,
     key: NodeKey,
 }
@@ -85,8 +87,9 @@ pub fn create_deployment(
         "{} already holds a chain",
         directory.display()
     );
-    let committees = committees::draw_committees(spec);
-    let nodes = plan_nodes(spec, hosts, options, &committees)?;
+    let validator_sites = sites::choose_validator_sites(spec, hosts);
+    let committees = committees::draw_committees(spec, &validator_sites);
+    let nodes = plan_nodes(spec, hosts, options, &committees, &validator_sites)?;
     check_archivers(hosts, &nodes)?;
     check_ports(hosts, &nodes)?;
     let mut deployment = Deployment {
@@ -153,7 +156,7 @@ fn list_roles(
                     shards,
                     runs_consensus: index == 0,
                 };
-                (format!("verifier-{validator}-{index}"), role)
+                (format_verifier_name(validator, index), role)
             })
         });
     let gateways = (0..spec.gateway_count).map(|index| (format!("gateway-{index}"), Role::Gateway));
@@ -173,6 +176,10 @@ fn list_roles(
         .collect()
 }
 
+pub(crate) fn format_verifier_name(validator: u16, process_index: usize) -> String {
+    format!("verifier-{validator}-{process_index}")
+}
+
 /// The shards of process `index` among processes that form `group_count` groups. `None` is all.
 fn select_shards(spec: &ChainSpec, group_count: u8, index: u16) -> Option<ShardSet> {
     let shards = ShardSet::all(spec.shard_count).iter();
@@ -186,11 +193,13 @@ fn plan_nodes(
     hosts: &HostList,
     options: &OutputOptions,
     committees: &[Vec<u16>],
+    validator_sites: &[Option<&str>],
 ) -> Result<Vec<PlannedNode>> {
     let verifier_count =
         usize::from(spec.validator_count) * usize::from(spec.verifiers_per_validator);
     let roles = list_roles(spec, committees, &vec![1.0; verifier_count]);
-    let placement = hosts.place_nodes(spec, &roles)?;
+    let required_sites = sites::list_required_sites(spec, &roles, validator_sites);
+    let placement = hosts.place_nodes(spec, &roles, &required_sites)?;
     // Placement needs only each validator's total load, which dividing its shards again keeps.
     let roles = list_roles(
         spec,
@@ -210,27 +219,23 @@ fn plan_nodes(
             spec.keys.obtain_key(spec.seed, name, can_generate)
         })
         .collect();
-    let plan_node =
-        |(((name, role), host_index), key): (((String, Role), usize), Result<NodeKey>)| {
-            let ports = allocators[host_index].allocate(role.into());
-            let ports = ports.with_context(|| {
-                format!(
-                    "host {}: the ports of {name} exceed 65535",
-                    hosts.hosts[host_index].name
-                )
-            })?;
-            Ok(PlannedNode {
-                name,
-                role,
-                host_index,
-                ports,
-                key: key?,
-            })
-        };
-    roles
-        .into_iter()
-        .zip(placement)
-        .zip(keys)
+    let plan_node = |(index, ((name, role), key)): (usize, ((String, Role), Result<NodeKey>))| {
+        let host_index = placement[index];
+        let host = &hosts.hosts[host_index];
+        let ports = allocators[host_index].allocate(role.into());
+        let ports = ports
+            .with_context(|| format!("host {}: the ports of {name} exceed 65535", host.name))?;
+        let site = host.site.as_deref().or(required_sites[index]);
+        Ok(PlannedNode {
+            name,
+            role,
+            host_index,
+            site: site.map(String::from),
+            ports,
+            key: key?,
+        })
+    };
+    (roles.into_iter().zip(keys).enumerate())
         .map(plan_node)
         .collect()
 }
@@ -271,12 +276,12 @@ fn check_ports(hosts: &HostList, nodes: &[PlannedNode]) -> Result<()> {
 /// Creates the genesis with empty opening states.
 fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u16>>) -> Genesis {
     let collators = &nodes[..spec.get_collator_count().into()];
-    let standbys = hosts::choose_standbys(
-        &collators
-            .iter()
-            .map(|node| node.host_index)
-            .collect::<Vec<_>>(),
-    );
+    let standbys = match collators.iter().all(|node| node.site == collators[0].site) {
+        true => hosts::choose_standbys(&Vec::from_iter(
+            collators.iter().map(|node| node.host_index),
+        )),
+        false => hosts::choose_standbys(&Vec::from_iter(collators.iter().map(|node| &node.site))),
+    };
     let validators = nodes.iter().filter(|node| {
         matches!(
             node.role,
@@ -327,7 +332,7 @@ fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
             peer_address: String::new(),
             admin_address: String::new(),
             api_url: None,
-            site: None,
+            site: node.site.clone(),
         };
         node.ports
             .advertise(&hosts.hosts[node.host_index], &mut entry);

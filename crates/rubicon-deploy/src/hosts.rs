@@ -2,15 +2,15 @@
 
 use std::{
     cmp::Reverse,
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     net::{IpAddr, Ipv4Addr, SocketAddr},
     num::{NonZeroU64, NonZeroUsize},
     path::Path,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rubicon_archive::ArchiveConfig;
-use rubicon_types::Role;
+use rubicon_types::{Role, check_site_name};
 use serde::Deserialize;
 
 use crate::{ChainSpec, RoleKind, files};
@@ -34,6 +34,8 @@ pub struct Host {
     pub name: String,
     /// The DNS name or IP address that others dial. Defaults to `name`.
     pub address: Option<String>,
+    /// The failure domain, such as a data centre. Either every host of a list has one, or none.
+    pub site: Option<String>,
     /// Where the peer and API ports listen. Defaults to `address` if it is an IP address, else to `0.0.0.0`.
     pub listen_ip: Option<IpAddr>,
     /// Where the admin ports listen. Defaults to loopback.
@@ -68,6 +70,9 @@ impl Host {
             is_ip_address || is_valid_name(address),
             "host {name}: address is {address:?}; expected a DNS name or an IP address, without a scheme or port"
         );
+        if let Some(site) = &self.site {
+            check_site_name(site).with_context(|| format!("host {name}"))?;
+        }
         ensure!(
             self.first_port != Some(0),
             "host {name}: first_port is 0; expected 1 to 65535"
@@ -102,7 +107,12 @@ impl Host {
         self.address.as_ref().unwrap_or(&self.name)
     }
 
-    fn accepts_role(&self, role: RoleKind) -> bool {
+    /// Whether a process that must run in `required_site` may run here.
+    fn is_in_site(&self, required_site: Option<&str>) -> bool {
+        (self.site.as_deref().zip(required_site)).is_none_or(|(site, required)| site == required)
+    }
+
+    pub(crate) fn accepts_role(&self, role: RoleKind) -> bool {
         self.roles
             .as_ref()
             .map_or(self.nodes.is_empty(), |roles| roles.contains(&role))
@@ -116,11 +126,13 @@ impl HostList {
     }
 
     /// Returns the host index of each of `nodes`. Unlisted processes go to the eligible host with
-    /// the fewest processes of their role per core, and then the fewest of any role.
+    /// the fewest processes of their role per core, then the fewest of their role in its site, and
+    /// then the fewest of any role per core. `required_sites` has an entry for each of `nodes`.
     pub(crate) fn place_nodes(
         &self,
         spec: &ChainSpec,
         nodes: &[(String, Role)],
+        required_sites: &[Option<&str>],
     ) -> Result<Vec<usize>> {
         self.check_hosts()?;
         let mut placement = vec![None; nodes.len()];
@@ -134,6 +146,13 @@ impl HostList {
                 ensure!(
                     placement[index].replace(host_index).is_none(),
                     "process {name} is listed twice"
+                );
+                ensure!(
+                    spec.sites.is_empty() || host.is_in_site(required_sites[index]),
+                    "host {} is in site {}, but the workload puts {name} in site {}",
+                    host.name,
+                    host.site.as_deref().unwrap_or_default(),
+                    required_sites[index].unwrap_or_default()
                 );
                 role_counts[host_index][RoleKind::from(nodes[index].1) as usize] += 1;
             }
@@ -153,24 +172,35 @@ impl HostList {
                 }
             )
         });
-        let reservations = self.reserve_hosts(spec, nodes, &placement);
+        let reservations = self.reserve_hosts(spec, nodes, &placement, required_sites);
         for node_index in unlisted {
             let (name, role) = (&nodes[node_index].0, RoleKind::from(nodes[node_index].1));
+            let mut site_counts = BTreeMap::new();
+            for (host, counts) in self.hosts.iter().zip(&role_counts) {
+                *site_counts.entry(&host.site).or_insert(0) += counts[role as usize];
+            }
             let get_load = |&index: &usize| {
                 let core_count = self.hosts[index].get_core_count() as u64;
                 let counts = role_counts[index];
-                [counts[role as usize], counts.iter().sum()].map(|count| (count << 20) / core_count)
+                let [role_load, total_load] = [counts[role as usize], counts.iter().sum()]
+                    .map(|count| (count << 20) / core_count);
+                (role_load, site_counts[&self.hosts[index].site], total_load)
             };
             let eligible =
                 (0..self.hosts.len()).filter(|&index| match (&reservations, nodes[node_index].1) {
                     (Some(reservations), Role::Verifier { validator, .. }) => {
                         reservations[usize::from(validator)].contains(&index)
                     }
-                    _ => self.hosts[index].accepts_role(role),
+                    _ => {
+                        let host = &self.hosts[index];
+                        host.accepts_role(role) && host.is_in_site(required_sites[node_index])
+                    }
                 });
-            let host_index = eligible
-                .min_by_key(get_load)
-                .with_context(|| format!("no host lists {name} or accepts the role {role}"))?;
+            let host_index = eligible.min_by_key(get_load).with_context(|| {
+                let site = required_sites[node_index].map(|site| format!(" in site {site}"));
+                let site = site.unwrap_or_default();
+                format!("no host lists {name} or accepts the role {role}{site}")
+            })?;
             role_counts[host_index][role as usize] += 1;
             placement[node_index] = Some(host_index);
         }
@@ -187,16 +217,19 @@ impl HostList {
         spec: &ChainSpec,
         nodes: &[(String, Role)],
         placement: &[Option<usize>],
+        required_sites: &[Option<&str>],
     ) -> Option<Vec<BTreeSet<usize>>> {
         let mut reservations = vec![BTreeSet::new(); spec.validator_count.into()];
         let (mut loads, mut unlisted_counts) =
             (vec![0.0; reservations.len()], vec![0; reservations.len()]);
-        for ((_, role), host_index) in nodes.iter().zip(placement) {
+        let mut validator_sites = vec![None; reservations.len()];
+        for (((_, role), host_index), site) in nodes.iter().zip(placement).zip(required_sites) {
             if let Role::Verifier {
                 validator, shards, ..
             } = *role
             {
                 let validator = usize::from(validator);
+                validator_sites[validator] = *site;
                 reservations[validator].extend(*host_index);
                 loads[validator] += spec.sum_shard_weights(shards);
                 unlisted_counts[validator] += usize::from(host_index.is_none());
@@ -214,7 +247,10 @@ impl HostList {
                     .map(|&index| self.hosts[index].get_core_count());
                 cores.sum::<usize>() as f64 / loads[*validator].max(f64::EPSILON)
             };
-            let validators = (0..loads.len()).filter(|&validator| unlisted_counts[validator] > 0);
+            let validators = (0..loads.len()).filter(|&validator| {
+                unlisted_counts[validator] > 0
+                    && self.hosts[host_index].is_in_site(validator_sites[validator])
+            });
             if let Some(validator) = validators
                 .min_by(|left, right| compute_supply(left).total_cmp(&compute_supply(right)))
             {
@@ -276,6 +312,18 @@ impl HostList {
                 host.name
             );
         }
+        let find_host = |has_site| {
+            self.hosts
+                .iter()
+                .find(|host| host.site.is_some() == has_site)
+        };
+        if let (Some(labelled), Some(unlabelled)) = (find_host(true), find_host(false)) {
+            bail!(
+                "host {} has a site, but host {} has none; give a site to every host or to none",
+                labelled.name,
+                unlabelled.name
+            );
+        }
         if let Some(ArchiveConfig::Directory(path)) = &self.archive {
             ensure!(
                 path.is_absolute() || path.starts_with(".."),
@@ -286,23 +334,23 @@ impl HostList {
     }
 }
 
-/// Chooses each collator's standby, given each one's host. The two share a host only if all
-/// collators do. Each collator is standby once, unless one host has over half of them.
-pub(crate) fn choose_standbys(collator_hosts: &[usize]) -> Vec<u16> {
-    let count = collator_hosts.len();
+/// Chooses each collator's standby, given each one's failure domain: its site or its host. The two
+/// share one only if all collators do. Each collator is standby once, unless one domain has over half.
+pub(crate) fn choose_standbys(domains: &[impl Ord + Copy]) -> Vec<u16> {
+    let count = domains.len();
     let mut order: Vec<usize> = (0..count).collect();
-    order.sort_by_key(|&collator| collator_hosts[collator]);
-    let groups = order.chunk_by(|&left, &right| collator_hosts[left] == collator_hosts[right]);
+    order.sort_by_key(|&collator| domains[collator]);
+    let groups = order.chunk_by(|&left, &right| domains[left] == domains[right]);
     let largest_group = groups.map(<[_]>::len).max().unwrap_or(0);
-    let has_one_host = largest_group == count;
+    let has_one_domain = largest_group == count;
     let (mut standbys, mut standby_counts) = (vec![0; count], vec![0; count]);
     for (rank, &owner) in order.iter().enumerate() {
         // Rotating by the largest group's size leaves every group, if none has over half.
-        let first = rank + if has_one_host { 1 } else { largest_group };
+        let first = rank + if has_one_domain { 1 } else { largest_group };
         let standby = (first..first + count)
             .map(|rank| order[rank % count])
             .filter(|&candidate| candidate != owner)
-            .filter(|&candidate| has_one_host || collator_hosts[candidate] != collator_hosts[owner])
+            .filter(|&candidate| has_one_domain || domains[candidate] != domains[owner])
             .min_by_key(|&candidate| standby_counts[candidate])
             .expect("a chain has at least two collators");
         standby_counts[standby] += 1;

@@ -19,6 +19,7 @@ mod local;
 mod opening_state;
 mod ports;
 mod process;
+mod sites;
 mod spec;
 mod supervisor;
 

@@ -33,6 +33,9 @@ pub struct ChainSpec {
     pub committee_size: Option<u16>,
     /// The processes over which each validator spreads its shards. Some may get none.
     pub verifiers_per_validator: u16,
+    /// If not empty, validator N and process N of each other role are in site N modulo their number.
+    /// Otherwise each process is in its host's site.
+    pub sites: Vec<String>,
     /// The number of gateways.
     pub gateway_count: u16,
     /// The number of indexers.
@@ -81,6 +84,7 @@ impl ChainSpec {
             validator_count,
             committee_size: None,
             verifiers_per_validator: 1,
+            sites: Vec::new(),
             gateway_count: 1,
             indexer_count: 1,
             indexer_group_count: 1,
@@ -141,6 +145,11 @@ impl ChainSpec {
     /// One collator per shard, and a second for a single shard's standby.
     pub(crate) fn get_collator_count(&self) -> u16 {
         u16::from(self.shard_count).max(2)
+    }
+
+    /// The site that `sites` gives the validator, or the process of another role, with `index`.
+    pub(crate) fn get_site(&self, index: usize) -> Option<&str> {
+        Some(&self.sites[index.checked_rem(self.sites.len())?])
     }
 
     pub(crate) fn get_shard_weight(&self, shard: ShardId) -> u64 {

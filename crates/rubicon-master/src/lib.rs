@@ -55,7 +55,7 @@ pub use outages::{MAX_ANCESTOR_TIMES, MAX_OUTAGES, Outages};
 pub use owner_event::OwnerEvent;
 pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};
 pub use readiness::{OwnerFault, Readiness};
-pub use redraw::{SeedShare, create_seed_share, redraw_committees};
+pub use redraw::{SeedShare, create_seed_share, extend_committee, redraw_committees};
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
 pub use state_proof::StateProof;

@@ -3,11 +3,11 @@
 //! A BLS key has exactly one signature of a message. The seed is the hash of every validator's
 //! signature of the epoch's id, so it is unknown until the last one signs, and none can alter it.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use rubicon_types::{ConfigError, EpochConfig, Hash, SecretKey, compute_max_turnover, encode};
 
-use crate::bls;
+use crate::{bls, compute_quorum};
 
 /// One validator's contribution to a seed: a compressed BLS signature.
 pub type SeedShare = [u8; 48];
@@ -25,16 +25,50 @@ pub fn create_seed_share(key: &SecretKey, epoch_id: &Hash) -> SeedShare {
     .compress()
 }
 
+/// Adds `candidates` to `members`, in their order, until it has `size` members. A candidate is
+/// passed over if the committee would have no quorum without its entry of `validator_sites`.
+/// If the rest do not suffice, the largest site stays as small as the candidates allow.
+pub fn extend_committee(
+    members: &mut Vec<u16>,
+    size: usize,
+    mut candidates: Vec<u16>,
+    validator_sites: &[impl Ord],
+) {
+    let get_site = |validator: u16| &validator_sites[usize::from(validator)];
+    let mut site_counts = BTreeMap::new();
+    for member in &*members {
+        *site_counts.entry(get_site(*member)).or_insert(0) += 1;
+    }
+    for max_site_count in size - compute_quorum(size)..=size {
+        candidates.retain(|&candidate| {
+            let site_count = site_counts.entry(get_site(candidate)).or_insert(0);
+            let is_added = members.len() < size && *site_count < max_site_count;
+            *site_count += usize::from(is_added);
+            members.extend(is_added.then_some(candidate));
+            !is_added
+        });
+    }
+    members.sort_unstable();
+}
+
 /// Returns each shard's committee after one redraw of `config`, the configuration of the epoch
-/// `epoch_id`. `shares` has one entry per validator, in their order.
+/// `epoch_id`. `shares` and `validator_sites` have one entry per validator, in their order.
 ///
 /// A committee loses as many random members as one change allows. It gains the validators with the
-/// fewest shards, so their loads stay even.
+/// fewest shards, so their loads stay even, unless it would then [depend on a site](extend_committee).
 pub fn redraw_committees(
     config: &EpochConfig,
     epoch_id: &Hash,
     shares: &[SeedShare],
+    validator_sites: &[impl Ord],
 ) -> Result<Vec<Vec<u16>>, ConfigError> {
+    if validator_sites.len() != config.validators.len() {
+        return Err(ConfigError(format!(
+            "a redraw has {} sites; it needs those of all {} validators",
+            validator_sites.len(),
+            config.validators.len()
+        )));
+    }
     let seed = derive_seed(config, epoch_id, shares)?;
     let rank_validator = |shard: usize, validator: u16| {
         Hash::of_value("rubicon/redraw", &(seed, shard as u8, validator))
@@ -52,22 +86,21 @@ pub fn redraw_committees(
         committees.push(members);
     }
     for (shard, members) in committees.iter_mut().enumerate() {
-        let previous = BTreeSet::from_iter(&config.shards[shard].committee);
-        let mut others = Vec::from_iter(
-            (0..validator_count as u16).filter(|validator| !previous.contains(validator)),
+        let (previous, kept) = (&config.shards[shard].committee, members.clone());
+        let mut candidates = Vec::from_iter(
+            (0..validator_count as u16).filter(|validator| !kept.contains(validator)),
         );
-        others.sort_by_cached_key(|&validator| {
+        // A member that the committee has lost returns only if no other of a suitable site is left.
+        candidates.sort_by_cached_key(|validator| {
             (
-                shard_counts[usize::from(validator)],
-                rank_validator(shard, validator),
+                previous.contains(validator),
+                shard_counts[usize::from(*validator)],
+                rank_validator(shard, *validator),
             )
         });
-        others.truncate(previous.len() - members.len());
-        others
-            .iter()
+        extend_committee(members, previous.len(), candidates, validator_sites);
+        (members.iter().filter(|member| !kept.contains(member)))
             .for_each(|&member| shard_counts[usize::from(member)] += 1);
-        members.extend(others);
-        members.sort_unstable();
     }
     Ok(committees)
 }
@@ -113,6 +146,26 @@ mod tests {
     use crate::derive_validator_keys;
 
     #[test]
+    fn redraw_gives_no_site_a_third_of_a_committee() {
+        let keys = Vec::from_iter((0..20).map(|seed| SecretKey::from_seed(&[seed; 32])));
+        let sites = Vec::from_iter((0..20).map(|validator| validator % 5));
+        let mut config = EpochConfig::new(32);
+        config.validators = keys.iter().map(derive_validator_keys).collect();
+        (config.shards.iter_mut()).for_each(|shard| shard.committee = (0..7).collect());
+        let shares = Vec::from_iter(keys.iter().map(|key| create_seed_share(key, &Hash::ZERO)));
+        for committee in redraw_committees(&config, &Hash::ZERO, &shares, &sites).unwrap() {
+            let count_members = |site| {
+                committee
+                    .iter()
+                    .filter(|member| *member % 5 == site)
+                    .count()
+            };
+            assert_eq!(committee.len(), 7);
+            assert_eq!((0..5).map(count_members).max(), Some(2), "{committee:?}");
+        }
+    }
+
+    #[test]
     fn redraw_needs_every_share_and_moves_one_member_of_four() {
         let keys = [0, 1, 2, 3, 4, 5, 6, 7].map(|seed| SecretKey::from_seed(&[seed; 32]));
         let mut config = EpochConfig::new(16);
@@ -124,7 +177,7 @@ mod tests {
         }
         let create_shares = |epoch_id| keys.each_ref().map(|key| create_seed_share(key, &epoch_id));
         let [first, second] = [Hash::ZERO, Hash([1; 32])]
-            .map(|id| redraw_committees(&config, &id, &create_shares(id)).unwrap());
+            .map(|id| redraw_committees(&config, &id, &create_shares(id), &[0; 8]).unwrap());
         assert_ne!(first, second);
         for (committee, previous) in first.iter().zip(&config.shards) {
             let kept_count = committee
@@ -143,10 +196,10 @@ mod tests {
             );
         }
         let mut shares = create_shares(Hash::ZERO);
-        assert!(redraw_committees(&config, &Hash::ZERO, &shares[..7]).is_err());
+        assert!(redraw_committees(&config, &Hash::ZERO, &shares[..7], &[0; 8]).is_err());
         shares[3] = create_shares(Hash([1; 32]))[3];
         assert!(
-            redraw_committees(&config, &Hash::ZERO, &shares)
+            redraw_committees(&config, &Hash::ZERO, &shares, &[0; 8])
                 .unwrap_err()
                 .0
                 .contains("validator 3")

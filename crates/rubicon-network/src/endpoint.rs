@@ -5,17 +5,16 @@ use std::future::Future;
 use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
-use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use rubicon_runtime::Runtime;
-use rubicon_types::{MemberStatus, NodeId, Topology};
+use rubicon_types::{MemberStatus, NodeEntry, NodeId, Topology};
 use tokio::sync::{oneshot, watch};
 
 use crate::channel::count_dropped_message;
 use crate::connection::Direction;
-use crate::delay_line::DelayLine;
+use crate::delay_line::{DelayLines, SendDelays};
 use crate::delivery::{Delivery, DeliveryFilter, DeliveryKind};
 use crate::early_messages::EarlyMessages;
 use crate::frame::{Frame, FrameKind, UNKNOWN_EPOCH};
@@ -54,7 +53,7 @@ pub(crate) struct Endpoint {
     pub(crate) unlisted: UnlistedSlot,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
-    delay_line: RwLock<Option<DelayLine<(NodeId, Frame)>>>,
+    delay_lines: RwLock<Option<DelayLines<(NodeId, Frame)>>>,
     multicast_handler: MulticastHandler,
     filter: Option<DeliveryFilter>,
 }
@@ -90,7 +89,7 @@ impl Endpoint {
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
-            delay_line: RwLock::default(),
+            delay_lines: RwLock::default(),
             multicast_handler,
             filter,
         });
@@ -182,12 +181,13 @@ impl Endpoint {
         self.peers.read().len()
     }
 
-    pub(crate) fn set_send_delay(self: &Arc<Self>, delay: Duration) {
-        let mut line = self.delay_line.write();
-        if line.as_ref().map_or(Duration::ZERO, |line| line.delay) != delay {
+    pub(crate) fn set_send_delays(self: &Arc<Self>, delays: SendDelays) {
+        let mut lines = self.delay_lines.write();
+        if lines.as_ref().map(|lines| &lines.delays) != Some(&delays) {
             let endpoint = Arc::clone(self);
             let release = move |(recipient, frame)| endpoint.enqueue_frame(recipient, frame);
-            *line = (!delay.is_zero()).then(|| DelayLine::start(&self.runtime, delay, release));
+            *lines = (delays != SendDelays::default())
+                .then(|| DelayLines::start(&self.runtime, delays, release));
         }
     }
 
@@ -227,8 +227,13 @@ impl Endpoint {
             count_dropped_message("oversized");
         } else if recipient == self.identity.local_id {
             let _ = self.handle_frame(recipient, frame);
-        } else if let Some(line) = &*self.delay_line.read() {
-            line.push((recipient, frame));
+        } else if let Some(lines) = &*self.delay_lines.read() {
+            let topology = self.topology.borrow().clone();
+            let entry = topology.get_node(recipient);
+            lines.push(
+                entry.map_or("", NodeEntry::get_site_name),
+                (recipient, frame),
+            );
         } else {
             self.enqueue_frame(recipient, frame);
         }

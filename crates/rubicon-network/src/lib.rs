@@ -42,6 +42,7 @@ pub use channel::{
     ChannelPolicy, EpochScope, Lane, MAX_CONTROL_MESSAGE_BYTES, MAX_MESSAGE_BYTES, RequestError,
     Routing, Senders,
 };
+pub use delay_line::SendDelays;
 use endpoint::Endpoint;
 use frame::{Frame, FrameKind};
 pub use gate::MUTE_DURATION_MS;
@@ -234,7 +235,15 @@ impl Network {
 
     /// Fault hook: everything that is sent to other processes leaves after `delay`.
     pub fn set_send_delay(&self, delay: Duration) {
-        self.endpoint.set_send_delay(delay);
+        self.set_send_delays(SendDelays {
+            common: delay,
+            ..SendDelays::default()
+        });
+    }
+
+    /// Fault hook: like [`Self::set_send_delay`], with a delay for each site of a recipient.
+    pub fn set_send_delays(&self, delays: SendDelays) {
+        self.endpoint.set_send_delays(delays);
     }
 
     /// Fault hook: while set, all traffic to and from other processes is silently discarded.

@@ -57,6 +57,8 @@ pub struct FaultSettings {
     pub ignores_back_pressure: bool,
     /// Delays everything that the process sends to its peers.
     pub send_delay_us: u32,
+    /// Further delays, by the name of the recipient's site.
+    pub site_delays_us: std::collections::BTreeMap<String, u32>,
 }
 
 /// A fault in the delivery of slices.

@@ -71,10 +71,13 @@ impl<A: Application> NodeControl for Node<A> {
 
     fn set_faults(&self, settings: &FaultSettings) {
         self.network.set_partitioned(settings.partitioned);
-        self.network
-            .set_send_delay(std::time::Duration::from_micros(
-                settings.send_delay_us.into(),
-            ));
+        let to_duration = |delay_us: u32| std::time::Duration::from_micros(delay_us.into());
+        self.network.set_send_delays(rubicon_network::SendDelays {
+            common: to_duration(settings.send_delay_us),
+            by_site: (settings.site_delays_us.iter())
+                .map(|(site, delay_us)| (site.clone(), to_duration(*delay_us)))
+                .collect(),
+        });
         self.replicas
             .set_ignores_back_pressure(settings.ignores_back_pressure);
         let slice_faults = settings.slices.iter().map(|fault| match *fault {

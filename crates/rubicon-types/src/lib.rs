@@ -86,6 +86,7 @@ pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
 pub use topology::{
     DEFAULT_SITE, MemberStatus, NodeEntry, NodeId, Placement, Role, SiteId, Topology,
+    check_site_name,
 };
 pub use trace::{BlockTrace, TraceEvent, TraceReader, TraceWriter, TracedMessage, TracedSource};
 

@@ -190,8 +190,8 @@ impl<'a> Run<'a> {
         } else {
             Vec::new()
         };
-        let injector = Injector::new(self.cluster.clone(), faults, self.workload.round_trip_ms)?;
-        tokio::task::block_in_place(|| injector.start_send_delay())?;
+        let injector = Injector::new(self.cluster.clone(), faults, &self.workload)?;
+        tokio::task::block_in_place(|| injector.start_send_delays())?;
         let client = &self.cluster.client;
         let config = client.fetch_config().await?;
         let (population, mut generators) =

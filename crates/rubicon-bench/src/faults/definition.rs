@@ -25,6 +25,9 @@ pub struct Fault {
     pub count: Option<Selection>,
     /// The source of the slices that a diff fault withholds; all shards if absent.
     pub from_shard: Option<Selection>,
+    /// The site of [`Role::Site`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
 }
 
 /// The processes that a fault hits.
@@ -39,6 +42,8 @@ pub enum Role {
     Validator,
     /// The process that takes the shard's submissions, which is its owner.
     Gateway,
+    /// Every process of `site`.
+    Site,
     /// Every process.
     All,
 }
@@ -100,7 +105,7 @@ pub(crate) fn list_shards(selection: Option<Selection>, shard_count: u8) -> Vec<
 impl Fault {
     /// Lists the shards whose progress determines the fault's resume time.
     pub fn list_affected_shards(&self, shard_count: u8) -> Vec<u8> {
-        let hits_every_shard = matches!(self.role, Role::MasterLeader | Role::All);
+        let hits_every_shard = matches!(self.role, Role::MasterLeader | Role::Site | Role::All);
         let selection = (self.shard).filter(|_| self.action.is_diff_fault() || !hits_every_shard);
         list_shards(selection, shard_count)
     }
@@ -115,6 +120,16 @@ impl Fault {
         }
         if matches!(self.role, Role::Collator | Role::Gateway) && self.shard.is_none() {
             bail!("role {:?} needs a shard (a number or \"all\")", self.role);
+        }
+        match (self.role, &self.site) {
+            (Role::Site, Some(site)) => ensure!(
+                workload.sites.contains(site),
+                "site is {site:?}, expected one of the workload's sites, {:?}",
+                workload.sites
+            ),
+            (Role::Site, None) => bail!("role Site needs a site, one of {:?}", workload.sites),
+            (role, Some(site)) => bail!("site is {site:?}, but role is {role:?}, expected Site"),
+            (_, None) => {}
         }
         if let (Role::Validator, Some(Selection::Number(count))) = (self.role, self.count) {
             let candidate_count = match self.shard {

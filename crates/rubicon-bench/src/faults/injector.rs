@@ -13,6 +13,7 @@ use rubicon_types::{NodeId, ShardId, ShardSet};
 
 use super::targets::Duties;
 use super::{Action, Fault, Role, list_shards};
+use crate::Workload;
 use crate::cluster::Cluster;
 use crate::run_directory::RunDirectory;
 use crate::timeline::RunClock;
@@ -27,8 +28,8 @@ const SETTINGS_RETRY_DELAY: Duration = Duration::from_millis(20);
 pub(crate) struct Injector {
     cluster: Arc<Cluster>,
     faults: Vec<Fault>,
-    /// Applies to every server for the whole run.
-    send_delay_us: u32,
+    /// The delays of each site's servers for the whole run, by [`SiteId`](rubicon_types::SiteId).
+    site_settings: Vec<FaultSettings>,
     /// The processes of each fault in force, by fault index.
     active: Mutex<BTreeMap<usize, Vec<NodeId>>>,
     /// Held while a fault chooses, stops or starts processes, so that simultaneous faults see each
@@ -40,7 +41,14 @@ pub(crate) struct Injector {
 
 impl Injector {
     /// Fails if `cluster` does not allow one of `faults`.
-    pub fn new(cluster: Arc<Cluster>, faults: Vec<Fault>, round_trip_ms: u16) -> Result<Self> {
+    pub fn new(cluster: Arc<Cluster>, faults: Vec<Fault>, workload: &Workload) -> Result<Self> {
+        for site in faults.iter().filter_map(|fault| fault.site.as_ref()) {
+            ensure!(
+                cluster.topology.find_site(site).is_some(),
+                "a fault names the site {site:?}, but the chain's sites are {:?}",
+                cluster.topology.get_site_names()
+            );
+        }
         for fault in faults
             .iter()
             .filter(|fault| fault.action.needs_supervisor())
@@ -53,9 +61,12 @@ impl Injector {
             );
         }
         Ok(Self {
-            send_delay_us: cluster
-                .get_local()
-                .map_or(0, |_| u32::from(round_trip_ms) * 500),
+            site_settings: (cluster.topology.get_site_names().iter())
+                .map(|site| match cluster.get_local() {
+                    Some(_) => create_delay_settings(workload, site),
+                    None => FaultSettings::default(),
+                })
+                .collect(),
             cluster,
             faults,
             active: Mutex::default(),
@@ -64,14 +75,19 @@ impl Injector {
         })
     }
 
-    /// Starts the workload's `round_trip_ms`. Blocks.
-    pub fn start_send_delay(&self) -> Result<()> {
-        let mut nodes = self
-            .cluster
-            .topology
-            .iter()
-            .filter(|_| self.send_delay_us > 0);
-        nodes.try_for_each(|(node, _)| self.send_node_settings(node))
+    /// Starts the workload's round trips. Blocks.
+    pub fn start_send_delays(&self) -> Result<()> {
+        (self.cluster.topology.iter())
+            .filter(|(node, _)| self.has_send_delays(*node))
+            .try_for_each(|(node, _)| self.send_node_settings(node))
+    }
+
+    fn get_site_settings(&self, node: NodeId) -> &FaultSettings {
+        &self.site_settings[self.cluster.topology.get_site(node).index()]
+    }
+
+    fn has_send_delays(&self, node: NodeId) -> bool {
+        *self.get_site_settings(node) != FaultSettings::default()
     }
 
     pub fn count_faults(&self) -> usize {
@@ -242,7 +258,11 @@ impl Injector {
             }
             // A new process has no settings, but a resumed one may have missed a change.
             let was_paused = self.faults[index].action == Action::Pause;
-            nodes.retain(|node| was_paused || !self.list_active_faults(*node).is_empty());
+            nodes.retain(|node| {
+                was_paused
+                    || self.has_send_delays(*node)
+                    || !self.list_active_faults(*node).is_empty()
+            });
         }
         drop(transition);
         self.send_settings(&nodes)
@@ -292,10 +312,7 @@ impl Injector {
                 .map(ShardId)
                 .collect()
         };
-        let mut settings = FaultSettings {
-            send_delay_us: self.send_delay_us,
-            ..FaultSettings::default()
-        };
+        let mut settings = self.get_site_settings(node).clone();
         for fault in self.list_active_faults(node) {
             let (shards, from_shards) = (list(fault.shard), list(fault.from_shard));
             match fault.action {
@@ -362,6 +379,19 @@ impl Injector {
 
     fn get_local(&self) -> Result<(&Supervisor, &RunDirectory)> {
         self.cluster.get_local().context("the cluster is not local")
+    }
+}
+
+/// Delays what a server in `site` sends by half of each of the workload's round trips.
+fn create_delay_settings(workload: &Workload, site: &str) -> FaultSettings {
+    let compute_delay_us = |round_trip_ms: &u16| u32::from(*round_trip_ms) * 500;
+    let mut rows = workload.sites.iter().zip(&workload.site_round_trips_ms);
+    let row = rows.find_map(|(name, row)| (name == site).then_some(row));
+    let delays_us = row.into_iter().flatten().map(compute_delay_us);
+    FaultSettings {
+        send_delay_us: compute_delay_us(&workload.round_trip_ms),
+        site_delays_us: workload.sites.iter().cloned().zip(delays_us).collect(),
+        ..FaultSettings::default()
     }
 }
 

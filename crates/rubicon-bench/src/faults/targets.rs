@@ -20,6 +20,10 @@ impl Duties<'_> {
     /// Lists the processes that `fault` hits now. `fault_index` varies the choice of validators.
     pub fn list_targets(&self, fault: &Fault, fault_index: usize) -> Vec<NodeId> {
         match fault.role {
+            Role::Site => (self.topology.iter())
+                .filter(|(_, entry)| entry.site == fault.site)
+                .map(|(node, _)| node)
+                .collect(),
             _ if fault.action.is_diff_fault() => self.list_collators(fault),
             Role::Collator | Role::Gateway => {
                 let shards = list_shards(fault.shard, self.config.shard_count());
@@ -53,7 +57,7 @@ impl Duties<'_> {
                     validators.filter_map(|validator| self.topology.find_consensus_node(validator)),
                 )
             }
-            Role::Validator | Role::All => self.list_targets(fault, fault_index),
+            Role::Validator | Role::Site | Role::All => self.list_targets(fault, fault_index),
         }
     }
 

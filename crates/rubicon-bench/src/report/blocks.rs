@@ -231,6 +231,7 @@ mod tests {
         duration_s: f64,
     ) -> (Option<i64>, Option<i64>) {
         let fault = Fault {
+            site: None,
             at_s,
             duration_s,
             role: Role::Collator,

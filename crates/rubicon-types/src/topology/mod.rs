@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::placement::{MemberStatus, Placement};
 use self::sites::SiteIndex;
-pub use self::sites::{DEFAULT_SITE, SiteId};
+pub use self::sites::{DEFAULT_SITE, SiteId, check_site_name};
 use crate::{BaseConfig, EpochConfig, Genesis, Membership, PublicKey, ShardId, ShardSet};
 
 /// A process's index in [`Topology::nodes`], or the identifier that the chain assigned when it joined.

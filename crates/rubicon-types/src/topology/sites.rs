@@ -2,10 +2,23 @@
 
 use std::collections::BTreeMap;
 
-use crate::{NodeEntry, NodeId};
+use crate::{ConfigError, NodeEntry, NodeId};
 
 /// The site of every process that has no label.
 pub const DEFAULT_SITE: &str = "default";
+
+const MAX_SITE_NAME_BYTES: usize = 32;
+
+/// Checks the form of a site's name.
+pub fn check_site_name(name: &str) -> Result<(), ConfigError> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte);
+    match (1..=MAX_SITE_NAME_BYTES).contains(&name.len()) && name.bytes().all(is_allowed) {
+        true => Ok(()),
+        false => Err(ConfigError(format!(
+            "site is {name:?}; expected 1 to {MAX_SITE_NAME_BYTES} letters, digits, '-', '_' and '.'"
+        ))),
+    }
+}
 
 /// A site's index in one [`Topology`](super::Topology), in the order of the sites' first processes.
 /// It can change with the membership, so store or send the site's name instead.

@@ -191,6 +191,38 @@ fn fault_that_outlasts_every_answer_has_a_resume_time() {
 }
 
 #[test]
+fn round_trips_between_sites_still_apply_after_a_site_has_restarted() {
+    // Both collators are in other sites than the third validator, and each quorum needs it.
+    let directory = create_directory(
+        r#"name = "test"
+        seed = 13
+        shards = 2
+        accounts = 500
+        validators = 3
+        sites = ["a", "b", "c"]
+        site_round_trips_ms = [[0, 0, 200], [0, 0, 200], [200, 200, 0]]
+        class = [{ name = "retail", sender = { dist = "uniform" }, receiver = { dist = "uniform" }, ttl_s = 120 }]
+        phase = [{ name = "steady", duration_s = 6, rate = 20, weights = { retail = 1 } }]
+        fault = [{ at_s = 1, duration_s = 2, role = "site", site = "c", action = "kill" }]"#,
+    );
+    let arguments = "bench workload.toml --report report.json --data-dir data";
+    let output = run_rubicon(directory.path(), &Vec::from_iter(arguments.split(' ')));
+    assert!(output.status.success(), "{output:?}");
+    let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
+    let report: Value = serde_json::from_str(&read_file("report.json")).unwrap();
+    assert!(report["faults"][0]["resume_after_start_ms"].as_u64() >= Some(2_000));
+    // The block travels to site c, and its vote back.
+    let delay_ms = &report["phases"][0]["tick_to_final_ms"]["p50"];
+    assert!(delay_ms.as_u64() >= Some(200), "{delay_ms}");
+    let log = read_file("data/nodes/verifier-2-0/log");
+    assert_eq!(
+        log.matches(r#"{"a": 100000, "b": 100000, "c": 0}"#).count(),
+        2,
+        "{log}"
+    );
+}
+
+#[test]
 fn invalid_workload_fails_with_the_field_and_value() {
     let directory = create_directory(&WORKLOAD.replace("shard = 1", "shard = 2"));
     let output = run_rubicon(directory.path(), &["bench", "workload.toml"]);

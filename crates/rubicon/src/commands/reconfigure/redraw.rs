@@ -46,7 +46,8 @@ pub fn apply_redraw(change: &mut ConfigChange, shares: &[SeedShare]) -> Result<(
                 .signature,
         );
     }
-    let committees = redraw_committees(previous, &change.epoch_id, &signatures)?;
+    let sites = vec![(); signatures.len()];
+    let committees = redraw_committees(previous, &change.epoch_id, &signatures, &sites)?;
     for (shard, committee) in change.next.shards.iter_mut().zip(committees) {
         shard.committee = committee;
     }
