@@ -1,18 +1,28 @@
 #!/usr/bin/env python3
-"""Create a killed chain of release 0.3.0 or 0.4.0, which the migration tests start from.
+"""Create a killed chain of a release from 0.3.0 to 0.6.0, which the upgrade tests start from.
 
-Usage: scripts/create_chain_fixture.py RUBICON crates/rubicon/tests/fixtures/chain-RELEASE.tar.gz
+Usage: scripts/create_chain_fixture.py RUBICON crates/rubicon/tests/fixtures/chain-RELEASE.tar.xz
 
 It needs `pip install ./clients/python`. The archive holds:
 
     chain/           A devnet directory: 2 shards, 4 validators, a gateway and an indexer.
-                     Ranges are open, and messages are in flight. `verifier-3-0` and the indexer
+                     Ranges are open, and messages are in flight. Validator 3 and the indexer
                      were killed early. `verifier-1-0` and `verifier-2-0` lost their unsynced
                      writes, so they hold the last final master block only as notarized.
     keys/NAME.key    The key of each account.
     proofs/          Receipts and a balance proof, as the release issued them.
     blocks/N.jsonl   The export of the blocks of shard N that were final at the kill.
     expected.json    What the release reports after resuming and draining a copy of `chain/`.
+
+From release 0.5.0 on, the chain also has an issuer, an account with two keys, two changes of the
+fee, an index checkpoint, and a second epoch in which a joined host replaces validator 3. The
+archive then also holds:
+
+    checkpoint.json  The output of `rubicon checkpoint`.
+    messages.parquet The export of the chain's archive at the kill.
+    payouts.csv      A batch that was killed, with its journal. Some rows are journaled as settled,
+                     some executed afterwards, and the others are signed but in no block.
+    client-state/    The command line's state directory, with an idempotency key.
 """
 
 import json
@@ -38,6 +48,10 @@ SHARD_COUNT = 2
 OPENING_BALANCE = 1_000_000
 # The name and shard of each account.
 ACCOUNT_SHARDS = {"payer": 0, "payee": 1, "closed": 1, "forwarder": 1, "target": 0, "hot": 1}
+# The further accounts of a chain that has reconfiguration.
+LATER_ACCOUNT_SHARDS = {"issuer": 0, "fees": 1, "keyed": 1, "batch_payer": 0}
+JOINED_HOST = "joined"
+BATCH_ROW_COUNT = 36
 # One account takes 15 credits, or sends 3 payments, per block.
 LIMITS = "account_quota_work = 8\nmax_account_work = 60\n"
 HOT_CREDIT_COUNT = 100
@@ -83,10 +97,25 @@ class Chain:
         self.executable = executable
         self.directory = directory
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.environment = os.environ | {
+            "RUBICON_STATE_DIR": str(directory.parent / "client-state")
+        }
+        self.has_reconfiguration = self.run_command("--version").split()[1] >= "0.5.0"
+        self.validators = [f"verifier-{index}-0" for index in range(4)]
 
     def run_command(self, *arguments: object) -> str:
         command = [str(argument) for argument in (self.executable, *arguments)]
-        return subprocess.check_output(command, text=True)
+        return subprocess.check_output(command, text=True, env=self.environment)
+
+    def start_process(self, name: str, *arguments: object) -> None:
+        command = [str(argument) for argument in (self.executable, *arguments)]
+        self.processes[name] = subprocess.Popen(
+            command, stderr=subprocess.DEVNULL, env=self.environment
+        )
+
+    def start_node(self, name: str) -> None:
+        role = name.removeprefix(f"{JOINED_HOST}-").split("-")[0]
+        self.start_process(name, role, "--config", self.directory / "nodes" / name / "config.toml")
 
     def run_client(self, *arguments: object) -> str:
         return self.run_command(*arguments, "--api", API_URL)
@@ -96,9 +125,7 @@ class Chain:
 
     def start_processes(self) -> None:
         for node in (self.directory / "nodes").iterdir():
-            role = node.name.split("-")[0]
-            command = [str(self.executable), role, "--config", str(node / "config.toml")]
-            self.processes[node.name] = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+            self.start_node(node.name)
         started_at_ms = time.time() * 1000
         wait_until(lambda: send_request("/v1/status")["time_ms"] > started_at_ms + 2000)
 
@@ -126,9 +153,10 @@ def create_account(chain: Chain, key_path: Path, shard: int) -> str:
 def create_deployment(chain: Chain, input_directory: Path, limits: str = LIMITS) -> dict[str, str]:
     """Write the chain's files, and return the address of each account."""
     (input_directory / "keys").mkdir()
+    shards = ACCOUNT_SHARDS | (LATER_ACCOUNT_SHARDS if chain.has_reconfiguration else {})
     addresses = {
         name: create_account(chain, chain.get_key_path(name), shard)
-        for name, shard in ACCOUNT_SHARDS.items()
+        for name, shard in shards.items()
     }
     inputs = {
         "hosts": f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = {FIRST_PORT}\n'
@@ -137,6 +165,9 @@ def create_deployment(chain: Chain, input_directory: Path, limits: str = LIMITS)
         "balances": "".join(f"{address},{OPENING_BALANCE}\n" for address in addresses.values()),
     }
     flags: list[object] = ["--shards", SHARD_COUNT, "--validators", 4, "--test-chain"]
+    if chain.has_reconfiguration:
+        flags += ["--issuer", addresses["issuer"], "--fee-account", addresses["fees"]]
+        flags += ["--currency", "USD", "--decimals", 2]
     for name, text in inputs.items():
         (input_directory / name).write_text(text)
         flags += [f"--{name}", input_directory / name]
@@ -171,6 +202,71 @@ def make_history(chain: Chain, addresses: dict[str, str], proof_directory: Path)
     return payments
 
 
+def make_later_history(chain: Chain, addresses: dict[str, str], directory: Path) -> None:
+    """Use the features of release 0.5.0 in two epochs, and save the proofs."""
+
+    def save_receipt(name: str, *arguments: object) -> None:
+        payment_id = json.loads(chain.run_client(*arguments, "--json"))["id"]
+        (directory / f"proofs/{name}.json").write_text(chain.run_client("receipt", payment_id))
+
+    issuer = ["--from", chain.get_key_path("issuer")]
+    save_receipt("mint", "mint", *issuer, "--to", addresses["target"], "--amount", 900)
+    save_receipt("burn", "burn", *issuer, "--amount", 300)
+    key_flags: list[object] = ["--threshold", 2]
+    signer_flags: list[object] = ["--account", addresses["keyed"]]
+    for name in ("first_signer", "second_signer"):
+        key_flags += ["--key", create_account(chain, chain.get_key_path(name), 0)]
+        signer_flags += ["--from", chain.get_key_path(name)]
+    save_receipt("set_keys", "set-keys", "--from", chain.get_key_path("keyed"), *key_flags)
+    reconfigure = ["reconfigure", "--deployment", chain.directory]
+    chain.run_client(*reconfigure, "--fee", 2)
+    chain.run_client("collect-fees", *issuer)
+
+    host_flags = ["--address", "127.0.0.1", "--first-port", FIRST_PORT + 100, "--verifiers", 1]
+    chain.run_command("join", chain.directory, "--name", JOINED_HOST, *host_flags, "--cores", 2)
+    chain.validators[3] = f"{JOINED_HOST}-verifier-0"
+    chain.start_node(chain.validators[3])
+    host_path = chain.directory / f"hosts/{JOINED_HOST}.json"
+    chain.run_client(*reconfigure, "--add", host_path, "--remove-validator", 3)
+    chain.processes.pop("verifier-3-0").wait(TIMEOUT_S)
+    chain.run_client(*reconfigure, "--fee", 3)
+
+    # The recipient has no account yet.
+    addresses["opened"] = create_account(chain, chain.get_key_path("opened"), 0)
+    absence_proof = chain.run_client("balance", addresses["opened"], "--proof")
+    (directory / "proofs/absence.json").write_text(absence_proof)
+    transfer = ["--to", addresses["opened"], "--amount", 70, "--reference", "invoice-1"]
+    save_receipt("two_keys", "pay", *signer_flags, *transfer, "--idempotency-key", "order-1")
+    balance_proof = chain.run_client("balance", addresses["keyed"], "--proof")
+    (directory / "proofs/keyed_balance.json").write_text(balance_proof)
+    (directory / "checkpoint.json").write_text(chain.run_client("checkpoint"))
+
+    # SIGTERM makes the indexer write a checkpoint.
+    chain.processes["indexer-0"].terminate()
+    chain.processes.pop("indexer-0").wait()
+    chain.start_node("indexer-0")
+
+
+def write_batch(chain: Chain, directory: Path) -> dict[str, int]:
+    """Write `payouts.csv`, and return the amount of each recipient."""
+    amounts = {}
+    for index in range(BATCH_ROW_COUNT):
+        address = create_account(chain, directory / "recipient.key", index % SHARD_COUNT)
+        (directory / "recipient.key").unlink()
+        amounts[address] = 100 + index
+    rows = "".join(f"{address},{amount},payout {amount}\n" for address, amount in amounts.items())
+    (directory / "payouts.csv").write_text(f"to,amount (smallest units),reference\n{rows}")
+    return amounts
+
+
+def interrupt_batch(chain: Chain, directory: Path) -> None:
+    """Start to pay `payouts.csv`, and kill the command once its journal has a settled row."""
+    flags = ["--from", chain.get_key_path("batch_payer"), "--batch", directory / "payouts.csv"]
+    chain.start_process("batch", "pay", *flags, "--api", API_URL)
+    wait_until(lambda: "finished" in (directory / "payouts.csv.journal").read_text())
+    chain.kill_processes(["batch"])
+
+
 def submit_pipelined(bodies: list[str]) -> None:
     """Submit payments of consecutive sequence numbers, and wait until all are debited."""
     with ThreadPoolExecutor(len(bodies)) as executor:
@@ -194,8 +290,10 @@ def kill_under_load(chain: Chain, addresses: dict[str, str], sequence: int) -> d
         "in_flight_bounce": sign_payment(chain, sequence + 1, addresses["closed"], 600),
         "in_flight_forward": sign_payment(chain, sequence + 2, addresses["forwarder"], 800),
     }
-    chain.kill_processes(["verifier-3-0"])
+    chain.kill_processes([chain.validators[3]])
     time.sleep(2)
+    if chain.has_reconfiguration:
+        interrupt_batch(chain, chain.directory.parent)
     submit_pipelined([hot_payment])
     wait_until(lambda: sum_shard_field("open_range_count") > 0)
     time.sleep(0.7)
@@ -222,7 +320,7 @@ def list_record_heights(log_path: Path, expected_kind: int) -> Iterator[int]:
 
 def drop_unsynced_writes(chain: Chain) -> dict[str, int]:
     """Truncate two validators' logs as a power loss would. Return each final master height."""
-    logs = {f"verifier-{i}-0": get_log_path(chain, f"verifier-{i}-0") for i in range(4)}
+    logs = {name: get_log_path(chain, name) for name in chain.validators}
     final_height = max(list_record_heights(logs["verifier-0-0"], FINAL_BLOCK_KIND))
     for path in (logs["verifier-1-0"], logs["verifier-2-0"]):
         os.truncate(path, max(list_record_heights(path, SYNC_MARKER_KIND)))
@@ -245,11 +343,34 @@ def export_blocks(chain: Chain, master_height: int, output_directory: Path) -> N
 def read_account(address: str) -> dict[str, Any]:
     account = send_request(f"/v1/accounts/{address}")
     statement = send_request(f"/v1/accounts/{address}/statement?limit=1000")
+    first_page = send_request(f"/v1/accounts/{address}/statement?limit=1")
+    fields = ("balance", "next_sequence", "key_set", "next_key_sequence", "forwarding", "is_closed")
     return {
         "address": address,
-        "balance": account["balance"],
-        "next_sequence": account["next_sequence"],
+        **{field: account[field] for field in fields if field in account},
         "statement": statement["entries"],
+        "cursor_after_first_entry": first_page["next_cursor"],
+    }
+
+
+def read_later_answers(chain: Chain, directory: Path, amounts: dict[str, int]) -> dict[str, Any]:
+    """Return the answers of a drained chain to the commands of release 0.5.0."""
+    paid_row_count = sum(
+        send_request(f"/v1/accounts/{address}")["balance"] != "0" for address in amounts
+    )
+    journal = (directory / "payouts.csv.journal").read_text()
+    assert 6 < paid_row_count < BATCH_ROW_COUNT - 3, (paid_row_count, journal)
+    genesis = ["--genesis", chain.directory / "genesis.json"]
+    supply = send_request("/v1/supply")
+    del supply["block"]
+    return {
+        "fee": send_request("/v1/chain")["fee"],
+        "supply": supply,
+        "batch": {"amounts": amounts, "opening_balance": OPENING_BALANCE},
+        "proofs": {
+            path.stem: json.loads(chain.run_command("verify", path, *genesis, "--json"))
+            for path in (directory / "proofs").iterdir()
+        },
     }
 
 
@@ -259,21 +380,32 @@ def create_fixture(executable: Path, directory: Path) -> None:
         addresses = create_deployment(chain, directory)
         chain.start_processes()
         payments = make_history(chain, addresses, directory / "proofs")
+        if chain.has_reconfiguration:
+            make_later_history(chain, addresses, directory)
+            amounts = write_batch(chain, directory)
         payments |= kill_under_load(chain, addresses, len(payments))
         master_heights = drop_unsynced_writes(chain)
+        if chain.has_reconfiguration:
+            config_path = chain.directory / "nodes/archiver-0/config.toml"
+            flags = ["--parquet", directory / "messages.parquet", "--config", config_path]
+            chain.run_command("export", *flags)
 
         shutil.copytree(chain.directory, copy.directory)
-        for data_directory in copy.directory.glob("nodes/verifier-*/data"):
-            (data_directory / "confirm_start").touch()  # Release 0.4.0 detects the copy.
+        for data_directory in copy.directory.glob("nodes/*verifier-*/data"):
+            (data_directory / "confirm_start").touch()  # From 0.4.0 on, a release detects the copy.
         copy.start_processes()
         wait_until(lambda: sum_shard_field("backlog_count") == 0)
         time.sleep(5)  # For the bounce, the forwarded share and the indexer.
         export_blocks(copy, max(master_heights.values()), directory / "blocks")
+        # Its last block may or may not become final, so it has no expected statement.
+        addresses.pop("batch_payer", None)
         expected = {
             "master_heights": master_heights,
             "accounts": {name: read_account(address) for name, address in addresses.items()},
             "payments": {name: json.loads(body) for name, body in payments.items()},
         }
+        if chain.has_reconfiguration:
+            expected |= read_later_answers(copy, directory, amounts)
         (directory / "expected.json").write_text(json.dumps(expected, indent=1))
     finally:
         for running in (chain, copy):
@@ -284,8 +416,8 @@ def main() -> None:
     executable, output_path = (Path(argument).resolve() for argument in sys.argv[1:])
     with tempfile.TemporaryDirectory() as directory:
         create_fixture(executable, Path(directory))
-        command = ["tar", "--sparse", "--owner=0", "--group=0", "-czf", str(output_path)]
-        members = ["chain", "keys", "proofs", "blocks", "expected.json"]
+        command = ["tar", "--sparse", "--owner=0", "--group=0", "-caf", str(output_path)]
+        members = sorted(set(os.listdir(directory)) - {"copy", "hosts", "limits", "balances"})
         subprocess.check_call(command + members, cwd=directory)
 
 

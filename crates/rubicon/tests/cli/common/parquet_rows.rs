@@ -16,7 +16,12 @@ pub fn export_rows(directory: &Path, flags: &str, columns: &[&str]) -> Option<Ve
         eprintln!("{}", String::from_utf8_lossy(&output.stderr));
         return None;
     }
-    let file = File::open(directory.join("rows.parquet")).unwrap();
+    Some(read_rows(&directory.join("rows.parquet"), columns))
+}
+
+/// Returns `columns` of each row of the file at `path`, separated by spaces.
+pub fn read_rows(path: &Path, columns: &[&str]) -> Vec<String> {
+    let file = File::open(path).unwrap();
     let rows = SerializedFileReader::new(file)
         .unwrap()
         .into_iter()
@@ -30,5 +35,5 @@ pub fn export_rows(directory: &Path, flags: &str, columns: &[&str]) -> Option<Ve
             });
             Vec::from_iter(cells).join(" ")
         });
-    Some(rows.collect())
+    rows.collect()
 }

@@ -1,9 +1,10 @@
-//! Migrates killed chains of 0.3.0 and 0.4.0 with real processes.
+//! Migrates killed chains of earlier releases with real processes.
 //! `scripts/create_chain_fixture.py` describes them.
 
 mod altered_credits;
 mod pruned_history;
 mod recovery;
+mod releases;
 mod upgrade_plans;
 
 use std::{fs, path::Path, process::Command, time::Duration};
@@ -17,7 +18,7 @@ use rubicon_client::{
     json::PaymentJson,
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_deploy::{AdminClient, Deployment, LocalCluster};
+use rubicon_deploy::{AdminClient, Deployment, LocalCluster, PortReservations};
 use rubicon_types::NodeId;
 use rustix::process::Signal;
 use serde_json::Value;
@@ -29,13 +30,15 @@ const SHARD_COUNT: u8 = 2;
 struct Fixture {
     temporary: TempDir,
     expected: Value,
-    /// The epoch in which the chain was killed.
+    /// The epoch of the genesis.
     epoch: u32,
+    _ports: Option<PortReservations>,
 }
 
 impl Fixture {
     fn unpack(release: &str) -> Self {
-        Self::unpack_file(&format!("chain-{release}.tar.gz"))
+        let extension = if release < "0.5.0" { "gz" } else { "xz" };
+        Self::unpack_file(&format!("chain-{release}.tar.{extension}"))
     }
 
     fn unpack_file(file_name: &str) -> Self {
@@ -47,8 +50,15 @@ impl Fixture {
         assert!(status.unwrap().success());
         let expected = fs::read_to_string(temporary.path().join("expected.json")).unwrap();
         let deployment = Deployment::open(&temporary.path().join("chain")).unwrap();
+        // Once a host has joined, a devnet neither chooses ports nor confirms a copied directory.
+        let ports = deployment.topology.get_membership().map(|_| {
+            let nodes = Vec::from_iter(deployment.topology.iter_all().map(|(node, ..)| node));
+            rubicon_deploy::confirm_start(&deployment, &nodes).unwrap();
+            move_ports(&deployment)
+        });
         Self {
             epoch: deployment.genesis.config.epoch,
+            _ports: ports,
             temporary,
             expected: parse_json(&expected),
         }
@@ -76,12 +86,14 @@ impl Fixture {
             .unwrap()
     }
 
+    fn is_before_kill(&self, entry: &Value) -> bool {
+        entry["master_height"].as_u64() <= self.expected["master_heights"]["verifier-0-0"].as_u64()
+    }
+
     /// Removes the block from an entry that executed after the kill.
     fn normalize_entry(&self, entry: &Value) -> Value {
         let mut entry = entry.clone();
-        if entry["master_height"].as_u64()
-            > self.expected["master_heights"]["verifier-0-0"].as_u64()
-        {
+        if !self.is_before_kill(&entry) {
             for field in ["height", "master_height", "logical_time", "chain_time_ms"] {
                 entry.as_object_mut().unwrap().remove(field);
             }
@@ -108,8 +120,10 @@ impl Fixture {
                 .map(|entry| self.normalize_entry(entry));
             assert_extends(&read_statement(), &expected_entries.collect(), name);
             let account = parse_json(&self.run_client(&format!("balance {address} --json")));
-            for field in ["balance", "next_sequence"] {
-                assert_eq!(account[field], expected[field], "{name}.{field}");
+            for (field, value) in expected.as_object().unwrap() {
+                if !["statement", "cursor_after_first_entry"].contains(&field.as_str()) {
+                    assert_eq!(account[field], *value, "{name}.{field}");
+                }
             }
         }
     }
@@ -121,7 +135,14 @@ impl Fixture {
             let expected = parse_json_lines(&fs::read_to_string(path).unwrap());
             let blocks =
                 parse_json_lines(&self.run_client(&format!("export --shard {shard} --from 1")));
-            assert_eq!(blocks[expected.len()]["header"]["epoch"], self.epoch + 1);
+            let last_epoch = expected.last().unwrap()["header"]["epoch"]
+                .as_u64()
+                .unwrap();
+            let is_upgraded = self.expected["batch"].is_null();
+            assert_eq!(
+                blocks[expected.len()]["header"]["epoch"],
+                last_epoch + u64::from(is_upgraded)
+            );
             for height in 1..=expected.len() + 2 {
                 let arguments =
                     format!("replay --data-dir chain --shard {shard} --height {height}");
@@ -244,6 +265,29 @@ impl Fixture {
     }
 }
 
+/// Moves the topology to free ports.
+fn move_ports(deployment: &Deployment) -> PortReservations {
+    const FIXTURE_FIRST_PORT: u16 = 13_700;
+    const PORT_COUNT: u16 = 32;
+    let (first_port, reservations) = PortReservations::reserve_range(PORT_COUNT).unwrap();
+    let config_paths = rubicon_deploy::list_config_paths(&deployment.directory).unwrap();
+    for path in (config_paths.into_iter()).chain([deployment.directory.join("topology.json")]) {
+        let text = fs::read_to_string(&path).unwrap();
+        let mut parts = text.split("127.0.0.1:");
+        let mut moved = parts.next().unwrap().to_owned();
+        for (digits, rest) in parts.map(|part| part.split_at(5)) {
+            let port = match digits.parse::<u16>().unwrap() - FIXTURE_FIRST_PORT {
+                offset @ ..PORT_COUNT => first_port + offset,
+                // The master state has the addresses of the joined host.
+                offset => FIXTURE_FIRST_PORT + offset,
+            };
+            moved += &format!("127.0.0.1:{port}{rest}");
+        }
+        fs::write(path, moved).unwrap();
+    }
+    reservations
+}
+
 fn parse_json_lines(text: &str) -> Vec<Value> {
     text.lines().map(parse_json).collect()
 }
@@ -264,26 +308,6 @@ fn assert_extends(actual: &Value, expected: &Value, path: &str) {
         }
         _ => assert_eq!(actual, expected, "{path}"),
     }
-}
-
-#[test]
-fn devnet_migrates_with_every_balance_statement_block_and_receipt() {
-    let fixture = Fixture::unpack("0.3.0");
-    let devnet = Devnet::start(fixture.directory(), "");
-    fixture.check_resends();
-    fixture.check_accounts();
-    fixture.check_blocks();
-    fixture.check_old_proofs();
-    fixture.check_new_payment("1006007");
-    assert!(!fixture.is_upgrade_requested());
-    assert!(devnet.stop(Signal::TERM));
-
-    let devnet = Devnet::start(fixture.directory(), "");
-    fixture.check_new_payment("1006014");
-    assert!(!fixture.is_upgrade_requested());
-    fixture.check_new_issuer();
-    assert!(devnet.stop(Signal::TERM));
-    fixture.check_parquet_export();
 }
 
 #[test]
@@ -318,26 +342,6 @@ fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
     supervisor.kill_nodes(&[other]).unwrap();
     fixture.check_new_payment("1006007");
     assert!(fixture.is_upgrade_requested());
-}
-
-#[test]
-fn devnet_upgrades_version_2_with_every_balance_statement_block_and_receipt() {
-    let fixture = Fixture::unpack("0.4.0");
-    let devnet = Devnet::start(fixture.directory(), "");
-    fixture.check_resends();
-    fixture.check_accounts();
-    fixture.check_blocks();
-    for status in ["settled", "bounced", "failed"] {
-        assert!(
-            fixture
-                .verify_proof(&format!("proofs/{status}.json"))
-                .contains(status)
-        );
-    }
-    fixture.check_new_payment("1006007");
-    assert!(!fixture.is_upgrade_requested());
-    assert!(devnet.stop(Signal::TERM));
-    fixture.check_parquet_export();
 }
 
 /// A recovery from a backup can return a chain to version 3, after a batch has signed with a nonce.
