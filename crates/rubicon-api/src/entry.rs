@@ -1,5 +1,10 @@
 //! The effect of a statement entry on a balance, and the extent of a statement page.
 
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
 use crate::proto::{EntryKind, LedgerEntry, StatementPage};
 
 impl LedgerEntry {
@@ -9,7 +14,9 @@ impl LedgerEntry {
         match self.kind() {
             EntryKind::Debit | EntryKind::Burn if self.outcome == "executed" => -amount - fee,
             EntryKind::Debit | EntryKind::Burn | EntryKind::Mint => -fee,
-            _ => amount - i128::from(self.emitted_amount),
+            EntryKind::Credit | EntryKind::Forward | EntryKind::Bounce | EntryKind::Unspecified => {
+                amount - i128::from(self.emitted_amount)
+            }
         }
     }
 }

@@ -1,12 +1,17 @@
 //! A serial implementation of the payment rules, written from their specification.
 
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
 use std::{collections::hash_map::Entry, sync::LazyLock};
 
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use foldhash::HashMap;
 use rubicon_ledger::{
-    Action, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome, SignedPayment,
-    Transfer, TransferKind, get_fee_pool,
+    Action, ActionKind, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome,
+    SignedPayment, Transfer, TransferKind, get_fee_pool,
 };
 use rubicon_types::{
     Address, Charge, Genesis, Hash, MoneyConfig, Revision, ShardId, merkle, state_tree,
@@ -41,7 +46,7 @@ fn is_invalid(payment: &SignedPayment) -> bool {
             share_basis_points,
         } => share_basis_points > 0 && has_small_order(&target),
         Action::SetKeys(key_set) => key_set.keys.iter().any(has_small_order),
-        _ => false,
+        Action::Transfers(_) | Action::Close | Action::Mint(_) | Action::Burn(_) => false,
     };
     (payment.allow_gaps() && payment.sequence() >= 1 << 63)
         || payment
@@ -286,13 +291,18 @@ impl Ledger {
             .recipients()
             .map(|transfer| u128::from(transfer.amount))
             .sum();
-        if !payment.changes_supply() {
-            return (fee, Some(amounts));
-        }
-        match (self.get_supply(payment.sender()), payment.action()) {
-            (None, _) => (fee, None),
-            (Some(_), Action::Burn(amount)) => (0, Some(amount.into())),
-            (Some(supply), _) => (0, (supply + amounts < 1 << 64).then_some(0)),
+        match payment.action_kind() {
+            ActionKind::Transfers
+            | ActionKind::Close
+            | ActionKind::SetForwarding
+            | ActionKind::SetKeys => (fee, Some(amounts)),
+            ActionKind::Mint | ActionKind::Burn => {
+                match (self.get_supply(payment.sender()), payment.action()) {
+                    (None, _) => (fee, None),
+                    (Some(_), Action::Burn(amount)) => (0, Some(amount.into())),
+                    (Some(supply), _) => (0, (supply + amounts < 1 << 64).then_some(0)),
+                }
+            }
         }
     }
 
@@ -313,7 +323,7 @@ impl Ledger {
         let Some(account) = self.accounts.get_mut(&payment.sender()) else {
             return Outcome::UnknownSender;
         };
-        let is_key_change = payment.count_new_keys() > 0;
+        let is_key_change = payment.action_kind() == ActionKind::SetKeys;
         let may_use_counter =
             !payment.uses_key_sequence() || is_key_change || account.next_sequence == u64::MAX;
         if !is_authorized || !may_use_counter {

@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use rubicon_api::proto::EntryKind;
-use rubicon_ledger::{Outcome, Payments, SignedPayment, Transfer, TransferKind, get_fee_pool};
+use rubicon_ledger::{ExecutedMessage, Outcome, Payments, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
     Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
     build_outcome_tree, encode,
@@ -153,9 +153,10 @@ impl BlockWriter<'_, '_> {
         Ok(())
     }
 
-    /// Records that the next message is a statement entry, which changes the balance by `change`.
-    fn add_entry(&mut self, change: u64, reference: &[u8]) {
+    /// Records that the next message, `message`, is a statement entry.
+    fn add_entry(&mut self, message: ExecutedMessage<'_>, reference: &[u8]) {
         self.has_entries = true;
+        let change = message.compute_balance_change() as u64;
         self.slot.change = self.slot.change.wrapping_add(change);
         if !reference.is_empty() {
             self.add_account_row(AccountIndex::Reference(reference), self.get_location(), ());
@@ -174,11 +175,12 @@ impl BlockWriter<'_, '_> {
             _ => message.charge,
         };
         if outcome.consumes_sequence() {
-            let sent = payment
-                .sum_debits()
-                .filter(|_| outcome == Outcome::Executed);
-            let debited = charge.fee.wrapping_add(sent.unwrap_or(0));
-            self.add_entry(debited.wrapping_neg(), payment.reference());
+            let executed = ExecutedMessage::Payment {
+                payment,
+                outcome,
+                fee: charge.fee,
+            };
+            self.add_entry(executed, payment.reference());
             let next_sequence = payment.sequence() + 1;
             if payment.uses_key_sequence() {
                 let row = SlotRow {
@@ -240,13 +242,7 @@ impl BlockWriter<'_, '_> {
             }
             Some(_) => {}
         }
-        let reference = reference.unwrap_or_default();
-        let change = match self.account == get_fee_pool(self.traced.trace.header.shard) {
-            true => 0,
-            false => transfer.amount - emitted.map_or(0, |(_, amount)| amount),
-        };
-        self.add_entry(change, &reference);
-        Ok(StoredTransfer {
+        let stored = StoredTransfer {
             emission: Emission {
                 master_height: key.master_height,
                 shard: key.source_shard,
@@ -257,10 +253,13 @@ impl BlockWriter<'_, '_> {
             kind: kind as u8,
             amount: transfer.amount,
             emitted,
-            reference,
+            reference: reference.unwrap_or_default(),
             payment_id: transfer.payment_id,
             sender: transfer.sender,
-        })
+        };
+        let shard = self.traced.trace.header.shard;
+        self.add_entry(stored.to_message(shard, self.account), &stored.reference);
+        Ok(stored)
     }
 
     fn write_rows(mut self) -> Result<()> {

@@ -1,6 +1,11 @@
 //! Flattens a block's trace into one row per executed message or transfer.
 
-use rubicon_ledger::{Action, Outcome, Payments, SignedPayment, Transfer, TransferKind};
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
+use rubicon_ledger::{BalanceKind, Outcome, Payments, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
     Address, BlockTrace, Genesis, Hash, Header, Message, TraceEvent, TracedSource,
 };
@@ -95,15 +100,14 @@ pub(crate) fn list_messages(
     })
 }
 
-pub(crate) fn get_action_name(action: &Action) -> &'static str {
-    match action {
-        Action::Transfers(_) => "debit",
-        Action::Mint(_) => "mint",
-        Action::Burn(_) => "burn",
-        Action::Close => "close",
-        Action::SetForwarding { .. } => "set_forwarding",
-        Action::SetKeys(_) => "set_keys",
-    }
+/// Each amount that the action of `payment` asks to move, with its recipient if it leaves the sender.
+pub(crate) fn list_requested_amounts(payment: &SignedPayment) -> Vec<(Option<Address>, u64)> {
+    let postings = payment.to_request().list_postings().into_iter();
+    let amounts = postings.filter_map(|posting| {
+        let recipient = (posting.kind == BalanceKind::InFlight).then_some(posting.account);
+        Some((recipient, posting.delta.try_into().ok()?))
+    });
+    amounts.collect()
 }
 
 fn list_payment_rows(
@@ -111,18 +115,15 @@ fn list_payment_rows(
     outcome: Outcome,
     mut fee: u64,
 ) -> impl Iterator<Item = MessageRow> {
-    let action = payment.action();
-    let amount = match action {
-        Action::Burn(amount) => amount,
-        _ => 0,
-    };
-    let kind = get_action_name(&action);
-    let transfers = payment
-        .recipients()
-        .map(|recipient| (Some(recipient.address), recipient.amount));
-    let without_recipient = (transfers.len() == 0).then_some((None, amount));
-    transfers
-        .chain(without_recipient)
+    let (kind, mut amounts) = (
+        payment.action_kind().name(),
+        list_requested_amounts(payment),
+    );
+    if amounts.is_empty() {
+        amounts.push((None, 0));
+    }
+    amounts
+        .into_iter()
         .map(move |(recipient, amount)| MessageRow {
             payment_id: *payment.id(),
             kind,

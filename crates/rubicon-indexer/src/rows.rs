@@ -3,7 +3,7 @@
 use std::{borrow::Cow, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_ledger::{ExecutedMessage, Outcome, Recipient, SignedPayment};
 use rubicon_master::HeaderProof;
 use rubicon_types::{
     Address, Charge, Genesis, Hash, Header, OutcomeLeaf, ProcessingPosition, ShardId, merkle,
@@ -116,6 +116,18 @@ pub(crate) struct StoredTransfer {
     pub reference: Vec<u8>,
     pub payment_id: Hash,
     pub sender: Address,
+}
+
+impl StoredTransfer {
+    /// This row, which ran on `account` in `shard`.
+    pub fn to_message(&self, shard: ShardId, account: Address) -> ExecutedMessage<'static> {
+        ExecutedMessage::Transfer {
+            shard,
+            account,
+            amount: self.amount,
+            emitted: (self.emitted).map(|(address, amount)| Recipient { address, amount }),
+        }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,10 @@
 //! An account's statement: every message that changed it, in execution order.
 
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,14 +15,14 @@ use rubicon_api::{
         EntryKind, EntryTransfer, GetStatementRequest, HistoryGap, LedgerEntry, StatementPage,
     },
 };
-use rubicon_ledger::{Action, MAX_REFERENCE_BYTES, Outcome, get_fee_pool};
+use rubicon_ledger::{ActionKind, ExecutedMessage, MAX_REFERENCE_BYTES, Outcome, get_fee_pool};
 use rubicon_types::{Address, ShardId};
 
 use crate::{
     IndexerError,
     error::Result,
     keys::{AccountIndex, Location},
-    message_rows::get_action_name,
+    message_rows::list_requested_amounts,
     reader::{Execution, Order, Reader},
     rows::{MessageBody, StoredTransfer},
 };
@@ -92,17 +97,17 @@ impl Reader<'_> {
             page.gaps
                 .sort_unstable_by_key(|gap| gap.first_master_height);
         }
-        let (mut entry_locations, mut item_count, mut last_location) = (Vec::new(), 0, None);
+        let (mut changes, mut item_count, mut last_location) = (Vec::new(), 0, None);
         for location in self.list_locations(&account, &request.reference, range.clone(), order) {
             let location = location?;
             page.has_more = page.entries.len() == limit as usize || item_count >= MAX_PAGE_ITEMS;
             if page.has_more {
                 break;
             }
-            if let Some(entry) = self.read_entry(&account, location)? {
+            if let Some((entry, change)) = self.read_entry(&account, location)? {
                 item_count += entry.transfers.len();
                 page.entries.push(entry);
-                entry_locations.push(location);
+                changes.push((location, change));
             }
             last_location = Some(location);
             item_count += 1;
@@ -110,7 +115,7 @@ impl Reader<'_> {
         if let Some(location) = last_location {
             page.next_cursor = self.create_cursor(shard, location)?;
         }
-        if entry_locations.is_empty() && request.reference.is_empty() {
+        if changes.is_empty() && request.reference.is_empty() {
             let (start, time_ms) = match request.newest_first {
                 true => (range.end, request.to_time_ms),
                 false => (range.start, request.from_time_ms.or(request.to_time_ms)),
@@ -121,7 +126,7 @@ impl Reader<'_> {
                 page.closing_balance = page.opening_balance;
             }
         }
-        self.add_balances(&account, request, &entry_locations, &mut page)?;
+        self.add_balances(&account, request, &changes, &mut page)?;
         page.is_period_complete = page.covers_period(request.to_time_ms);
         Ok(page)
     }
@@ -191,19 +196,19 @@ impl Reader<'_> {
         Box::new(locations.flatten_ok())
     }
 
-    /// Sets the balances of `page` and of its entries, which are at `locations`.
+    /// Sets the balances of `page` and of its entries, given the location and the change of each.
     fn add_balances(
         &mut self,
         account: &Address,
         request: &GetStatementRequest,
-        locations: &[Location],
+        changes: &[(Location, i128)],
         page: &mut StatementPage,
     ) -> Result<()> {
-        let mut entries = Vec::from_iter(page.entries.iter_mut().zip(locations));
+        let mut entries = Vec::from_iter(page.entries.iter_mut().zip(changes));
         if request.newest_first {
             entries.reverse();
         }
-        for (index, (entry, &location)) in entries.into_iter().enumerate() {
+        for (index, (entry, &(location, change))) in entries.into_iter().enumerate() {
             // A search by reference skips the entries in between.
             let balance = match page
                 .closing_balance
@@ -215,39 +220,47 @@ impl Reader<'_> {
             if index == 0 {
                 page.opening_balance = balance;
             }
-            entry.balance =
-                balance.map(|balance| balance.wrapping_add(entry.compute_change() as u64));
+            entry.balance = balance.map(|balance| balance.wrapping_add(change as u64));
             page.closing_balance = entry.balance;
         }
         Ok(())
     }
 
-    /// The entry for the message of `account` at `location`, unless it is a rejected payment or unverified.
+    /// The entry for the message of `account` at `location`, and its change of the balance. `None` if it
+    /// is a rejected payment or unverified.
     pub fn read_entry(
         &mut self,
         account: &Address,
         location: Location,
-    ) -> Result<Option<LedgerEntry>> {
+    ) -> Result<Option<(LedgerEntry, i128)>> {
         let shard = self.get_shard(account);
         let (block, message) = self.read_message(shard, location)?;
         let entry = match message.body {
-            // A fee pool keeps nothing, and the amount of its entry includes the fees that it pays out.
-            MessageBody::Transfer(transfer) if *account == get_fee_pool(shard) => {
-                let entry = describe_transfer(transfer);
-                let amount = entry.amount.max(entry.emitted_amount);
-                Some(LedgerEntry {
-                    amount,
-                    emitted_amount: amount,
-                    ..entry
-                })
+            MessageBody::Transfer(transfer) => {
+                let change = (transfer.to_message(shard, *account)).compute_balance_change();
+                let mut entry = describe_transfer(transfer);
+                // A fee pool keeps nothing, and the amount of its entry includes the fees that it pays out.
+                if *account == get_fee_pool(shard) {
+                    entry.amount = entry.amount.max(entry.emitted_amount);
+                    entry.emitted_amount = entry.amount;
+                }
+                Some((entry, change))
             }
-            MessageBody::Transfer(transfer) => Some(describe_transfer(transfer)),
-            _ => (self.read_execution(shard, location)?)
-                .filter(|execution| execution.row.outcome.consumes_sequence())
-                .map(describe_debit),
+            MessageBody::Payment { .. } | MessageBody::Unverified => (self
+                .read_execution(shard, location)?)
+            .filter(|execution| execution.row.outcome.consumes_sequence())
+            .map(|execution| {
+                let executed = ExecutedMessage::Payment {
+                    payment: &execution.payment,
+                    outcome: execution.row.outcome,
+                    fee: execution.row.charge.fee,
+                };
+                let change = executed.compute_balance_change();
+                (describe_debit(execution), change)
+            }),
         };
         let id = self.create_entry_id(shard, location)?;
-        Ok(entry.map(|entry| LedgerEntry {
+        let add_location = |entry| LedgerEntry {
             id,
             account: Bytes::copy_from_slice(&account.0),
             shard: shard.0.into(),
@@ -255,7 +268,8 @@ impl Reader<'_> {
             master_height: block.id.master_height,
             chain_time_ms: block.chain_time_ms,
             ..entry
-        }))
+        };
+        Ok(entry.map(|(entry, change)| (add_location(entry), change)))
     }
 }
 
@@ -275,18 +289,21 @@ fn describe_transfer(transfer: StoredTransfer) -> LedgerEntry {
 
 /// A failed payment shows the amount that it asked for.
 fn describe_debit(Execution { row, payment, .. }: Execution) -> LedgerEntry {
-    let mut transfers = Vec::from_iter(payment.recipients().map(|recipient| EntryTransfer {
-        recipient: Bytes::copy_from_slice(&recipient.address.0),
-        amount: recipient.amount,
-    }));
-    let amount = transfers
-        .iter()
-        .map(|transfer| transfer.amount)
-        .fold(0, u64::saturating_add);
-    let (kind, amount) = match payment.action() {
-        Action::Mint(_) => (EntryKind::Mint, amount),
-        Action::Burn(amount) => (EntryKind::Burn, amount),
-        _ => (EntryKind::Debit, amount),
+    let (mut transfers, mut total_amount) = (Vec::new(), 0u64);
+    for (recipient, amount) in list_requested_amounts(&payment) {
+        total_amount = total_amount.saturating_add(amount);
+        transfers.extend(recipient.map(|recipient| EntryTransfer {
+            recipient: Bytes::copy_from_slice(&recipient.0),
+            amount,
+        }));
+    }
+    let kind = match payment.action_kind() {
+        ActionKind::Mint => EntryKind::Mint,
+        ActionKind::Burn => EntryKind::Burn,
+        ActionKind::Transfers
+        | ActionKind::Close
+        | ActionKind::SetForwarding
+        | ActionKind::SetKeys => EntryKind::Debit,
     };
     let is_single = transfers.len() == 1;
     let only_transfer = transfers.pop_if(|_| is_single);
@@ -294,9 +311,9 @@ fn describe_debit(Execution { row, payment, .. }: Execution) -> LedgerEntry {
         kind: kind.into(),
         payment_id: Bytes::copy_from_slice(&payment.id().0),
         counterparty: only_transfer.unwrap_or_default().recipient,
-        action: get_action_name(&payment.action()).to_owned(),
+        action: payment.action_kind().name().to_owned(),
         transfers,
-        amount,
+        amount: total_amount,
         fee: row.charge.fee,
         reference: Bytes::copy_from_slice(payment.reference()),
         outcome: format_outcome(row.outcome),

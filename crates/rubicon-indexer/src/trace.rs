@@ -54,7 +54,7 @@ impl Reader<'_> {
         let mut trace = self.trace_messages(credits.collect())?;
         trace.entries.splice(
             ..0,
-            self.read_entry(&debit.payment.sender(), debit.location)?,
+            (self.read_entry(&debit.payment.sender(), debit.location)?).map(|(entry, _)| entry),
         );
         let query = StatusQuery {
             id,
@@ -87,7 +87,8 @@ impl Reader<'_> {
                 trace.pending.push(message);
                 continue;
             };
-            trace.entries.extend(self.read_entry(&account, location)?);
+            let entry = self.read_entry(&account, location)?;
+            trace.entries.extend(entry.map(|(entry, _)| entry));
             let (block, executed) = self.read_message(self.get_shard(&account), location)?;
             if let MessageBody::Transfer(transfer) = executed.body
                 && let Some((destination, _)) = transfer.emitted

@@ -155,7 +155,7 @@ impl Account {
     #[inline]
     pub fn can_underpay_fee(&self, payment: &SignedPayment) -> bool {
         payment.uses_key_sequence()
-            && payment.count_new_keys() > 0
+            && payment.changes_keys()
             && self.next_sequence > self.get_key_changes().payment_sequence
     }
 
@@ -169,9 +169,7 @@ impl Account {
     #[inline]
     pub fn authorizes_payment(&self, payment: &SignedPayment) -> bool {
         // A leaked key could otherwise delay its replacement with payments.
-        if payment.uses_key_sequence()
-            && payment.count_new_keys() == 0
-            && !self.has_exhausted_sequences()
+        if payment.uses_key_sequence() && !payment.changes_keys() && !self.has_exhausted_sequences()
         {
             return false;
         }

@@ -157,14 +157,14 @@ impl Application for PaymentsApplication {
 
     #[inline]
     fn changes_keys(payment: &SignedPayment) -> bool {
-        payment.count_new_keys() > 0
+        payment.changes_keys()
     }
 
     #[inline]
     fn classify_outcome(outcome: u8) -> OutcomeClass {
         match Outcome::try_from(outcome) {
             Ok(Outcome::Executed) => OutcomeClass::Succeeded,
-            Ok(Outcome::InsufficientFunds) => OutcomeClass::Failed,
+            Ok(outcome) if outcome.consumes_sequence() => OutcomeClass::Failed,
             _ => OutcomeClass::Skipped,
         }
     }

@@ -3,12 +3,11 @@
 use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash, SecretKey, Signature};
 
 use crate::{
-    FULL_SHARE_BASIS_POINTS, KeySet, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE,
-    SignedPayment,
+    Action, MAX_REFERENCE_BYTES, PAYMENT_NAMESPACE, SignedPayment,
+    action::{RECIPIENT_BYTES, validate_action},
     keys::{read_keys, write_keys},
     payment::{
-        ALLOW_GAPS, BURN_TAG, CLOSE_TAG, FORWARDING_TAG, HAS_MAX_FEE, HAS_NONCE, HAS_SIGNERS,
-        KEYS_TAG, MINT_TAG, RECIPIENT_BYTES, REFERENCE_OFFSET, SIGNATURE_BYTES, TRANSFERS_TAG,
+        ALLOW_GAPS, HAS_MAX_FEE, HAS_NONCE, HAS_SIGNERS, REFERENCE_OFFSET, SIGNATURE_BYTES,
         USES_KEY_SEQUENCE, VERSION,
     },
 };
@@ -16,45 +15,14 @@ use crate::{
 /// By default, a payment stays valid until the fee exceeds this multiple of the one at its signing.
 const DEFAULT_MAX_FEE_FACTOR: u64 = 2;
 
-/// One transfer of a payment.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Recipient {
-    /// The account to credit.
-    pub address: Address,
-    /// The amount, at least 1.
-    pub amount: u64,
-}
-
-/// What a payment does. It costs the chain's fee once per transfer, or once for the other actions.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Action {
-    /// Debits the sender and emits one credit per recipient, in order.
-    Transfers(Vec<Recipient>),
-    /// Closes the sender for good: credits bounce. It can still pay out its balance.
-    Close,
-    /// Sends `floor(amount * share_basis_points / 10000)` of each later credit on to `target`.
-    SetForwarding {
-        /// The account that receives the share.
-        target: Address,
-        /// The share, at most 10,000. Zero removes the rule.
-        share_basis_points: u16,
-    },
-    /// Emits a credit of new money. It is free for the issuer, and fails for any other sender.
-    Mint(Recipient),
-    /// Destroys this amount of the sender's balance. It is free for the issuer, and fails for any
-    /// other sender.
-    Burn(u64),
-    /// Replaces the keys that control the sender.
-    SetKeys(KeySet),
-}
-
 impl Action {
     /// The default of [`PaymentContent::max_fee`] under `config`, which must be the one in force: twice
     /// the fee of this action. `None` before protocol version 3.
     pub fn compute_default_max_fee(&self, config: &EpochConfig) -> Option<u64> {
-        let fee_count = match self {
-            Self::Transfers(recipients) => recipients.len() as u64,
-            _ => 1,
+        let fee_count = if let Self::Transfers(recipients) = self {
+            recipients.len() as u64
+        } else {
+            1
         };
         (config.has_v3_rules()).then(|| {
             config
@@ -153,12 +121,6 @@ impl PaymentContent {
     }
 
     fn encode(&self) -> Result<Vec<u8>, DecodeError> {
-        let encode_length = |name: &str, length: usize, limit: usize| match length <= limit {
-            true => Ok(length as u8),
-            false => Err(DecodeError(format!(
-                "{name} is {length}; the limit is {limit}"
-            ))),
-        };
         let mut bytes = Vec::with_capacity(
             REFERENCE_OFFSET
                 + self.reference.len()
@@ -184,40 +146,7 @@ impl PaymentContent {
         for value in [self.max_fee, self.nonce].into_iter().flatten() {
             bytes.extend(value.to_le_bytes());
         }
-        match &self.action {
-            Action::Transfers(recipients) => {
-                bytes.extend([
-                    TRANSFERS_TAG,
-                    encode_length("transfer count", recipients.len(), MAX_TRANSFERS)?,
-                ]);
-                for recipient in recipients {
-                    bytes.extend(recipient.address.0);
-                    bytes.extend(recipient.amount.to_le_bytes());
-                }
-            }
-            Action::Close => bytes.push(CLOSE_TAG),
-            Action::SetForwarding {
-                target,
-                share_basis_points,
-            } => {
-                bytes.push(FORWARDING_TAG);
-                bytes.extend(target.0);
-                bytes.extend(share_basis_points.to_le_bytes());
-            }
-            Action::Mint(recipient) => {
-                bytes.push(MINT_TAG);
-                bytes.extend(recipient.address.0);
-                bytes.extend(recipient.amount.to_le_bytes());
-            }
-            Action::Burn(amount) => {
-                bytes.push(BURN_TAG);
-                bytes.extend(amount.to_le_bytes());
-            }
-            Action::SetKeys(key_set) => {
-                bytes.push(KEYS_TAG);
-                key_set.write_to(&mut bytes);
-            }
-        }
+        self.action.write_to(&mut bytes)?;
         Ok(bytes)
     }
 }
@@ -250,36 +179,12 @@ pub(crate) fn validate_content<'a>(
     )?;
     reader.read_bytes(reference_length)?;
     reader.read_bytes(count_optional_bytes(flags))?;
-    let tag = check_range("action tag", reader.read_u8()?, TRANSFERS_TAG, KEYS_TAG)?;
     if flags & USES_KEY_SEQUENCE != 0 && flags & ALLOW_GAPS != 0 {
         return Err(DecodeError(
             "uses_key_sequence excludes allow_gaps".to_owned(),
         ));
     }
-    match tag {
-        TRANSFERS_TAG => {
-            for _ in 0..check_range("transfer count", reader.read_u8()?.into(), 1, MAX_TRANSFERS)? {
-                reader.read_array::<32>()?;
-                check_range("amount", reader.read_u64()?, 1, u64::MAX)?;
-            }
-        }
-        FORWARDING_TAG => {
-            reader.read_array::<32>()?;
-            check_range(
-                "share_basis_points",
-                reader.read_u16()?,
-                0,
-                FULL_SHARE_BASIS_POINTS,
-            )?;
-        }
-        MINT_TAG => {
-            reader.read_array::<32>()?;
-            check_range("amount", reader.read_u64()?, 1, u64::MAX)?;
-        }
-        BURN_TAG => _ = check_range("amount", reader.read_u64()?, 1, u64::MAX)?,
-        KEYS_TAG => _ = KeySet::read_from(reader)?,
-        _ => {}
-    }
+    validate_action(reader)?;
     match flags & HAS_SIGNERS {
         0 => Ok(std::slice::from_ref(sender)),
         _ => read_keys(reader, "signer count"),
@@ -299,4 +204,14 @@ pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     Err(DecodeError(format!(
         "{name} is {value}; expected {minimum} to {maximum}"
     )))
+}
+
+/// `length` as one byte, if it is at most `limit`.
+pub(crate) fn encode_length(name: &str, length: usize, limit: usize) -> Result<u8, DecodeError> {
+    match length <= limit {
+        true => Ok(length as u8),
+        false => Err(DecodeError(format!(
+            "{name} is {length}; the limit is {limit}"
+        ))),
+    }
 }

@@ -10,10 +10,11 @@ use rubicon_engine::{Cost, Executor, Outbox, ReplacedFee, SizeBounds, SlotContex
 use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
 
 use crate::{
-    Account, Action, FULL_SHARE_BASIS_POINTS, ForwardingRule, MAX_FORWARD_HOPS, OpeningRule,
-    Outcome, SignedPayment, Transfer, TransferKind,
+    Account, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, OpeningRule, Outcome, SignedPayment,
+    Transfer, TransferKind,
     account::KeyChanges,
-    cost::{count_fees, declare_work},
+    action::ActionContext,
+    cost::{count_fees, declare_cost, declare_work},
     fee_pool::is_fee_pool,
 };
 
@@ -59,9 +60,9 @@ fn consume_sequence(account: &mut Account, payment: &SignedPayment) {
         let key_changes = KeyChanges {
             next_key_sequence: payment.sequence() + 1,
             // Like an ordinary payment, any other action lets the next key change underpay its fee.
-            payment_sequence: match payment.count_new_keys() {
-                0 => 0,
-                _ => account.next_sequence,
+            payment_sequence: match payment.changes_keys() {
+                false => 0,
+                true => account.next_sequence,
             },
         };
         account.update_extension(|extension| extension.key_changes = key_changes);
@@ -148,10 +149,10 @@ impl Payments {
     /// The fee of `payment`, or `None` if it exceeds 64 bits.
     #[inline]
     pub fn compute_fee(&self, payment: &SignedPayment) -> Option<u64> {
-        if payment.changes_supply() && self.find_issuer(payment).is_some() {
+        if self.find_issuer(payment).is_some() && payment.changes_supply() {
             return Some(0);
         }
-        self.fee.checked_mul(count_fees(payment))
+        self.fee.checked_mul(count_fees(payment.recipients().len()))
     }
 
     /// The issuer, if it is the sender of `payment`.
@@ -229,25 +230,13 @@ impl Payments {
         outcome
     }
 
-    /// Applies an action other than transfers, apart from its debit. Returns false, and changes
-    /// nothing, if the sender may not mint or burn the amount.
+    /// Applies an action apart from its postings. Returns false, and changes nothing, if it fails.
     #[cold]
     fn apply_action(&self, account: &mut Account, payment: &SignedPayment) -> bool {
-        let mut issuance = account.issuance();
-        match payment.action() {
-            Action::Mint(recipient) => issuance.minted += u128::from(recipient.amount),
-            Action::Burn(amount) => issuance.burned += u128::from(amount),
-            setting => {
-                apply_setting(account, setting);
-                return true;
-            }
-        }
-        let is_allowed = (self.find_issuer(payment))
-            .is_some_and(|issuer| issuance.compute_supply(issuer.genesis_supply).is_some());
-        if is_allowed {
-            account.update_extension(|extension| extension.issuance = issuance);
-        }
-        is_allowed
+        let context = ActionContext {
+            issuer: self.find_issuer(payment),
+        };
+        payment.encoded_action().apply_to(account, &context)
     }
 
     /// Runs `transfer` on the shard's fee pool. Returns `None` for a credit that must bounce.
@@ -367,23 +356,6 @@ fn get_forwarding_target(account: &Account) -> Option<Address> {
     rule.map(|rule| rule.target)
 }
 
-fn apply_setting(account: &mut Account, action: Action) {
-    account.update_extension(|extension| match action {
-        Action::Close => extension.is_closed = true,
-        Action::SetForwarding {
-            target,
-            share_basis_points,
-        } => {
-            extension.forwarding = (share_basis_points > 0).then_some(ForwardingRule {
-                target,
-                share_basis_points,
-            });
-        }
-        Action::SetKeys(key_set) => extension.key_set = Some(key_set.into()),
-        Action::Transfers(_) | Action::Mint(_) | Action::Burn(_) => {}
-    });
-}
-
 fn compute_share(amount: u64, share_basis_points: u16) -> u64 {
     let share_basis_points = share_basis_points.min(FULL_SHARE_BASIS_POINTS);
     (u128::from(amount) * u128::from(share_basis_points) / u128::from(FULL_SHARE_BASIS_POINTS))
@@ -431,9 +403,10 @@ impl Executor for Payments {
 
     #[inline]
     fn declare_external(&self, payment: &SignedPayment) -> Cost {
+        let (work, credit_count) = declare_cost(payment, self.execution_rounds);
         Cost {
-            work: self.declare_work(payment),
-            max_emitted: payment.recipients().len() as u8,
+            work,
+            max_emitted: credit_count as u8,
         }
     }
 

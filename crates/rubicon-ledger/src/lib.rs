@@ -3,7 +3,14 @@
 //! [`Outcome`] and [`TransferKind`] state the rules, and
 //! `docs/block-format.md` has the formats. This crate has no I/O, clock or async code.
 
+// A new action, outcome or balance kind must fail to compile wherever it is not handled.
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
 mod account;
+mod action;
 #[cfg(feature = "executor")]
 mod application;
 #[cfg(feature = "executor")]
@@ -19,6 +26,7 @@ mod keys;
 mod opening;
 mod outcome;
 mod payment;
+mod posting;
 mod public_keys;
 mod rules;
 mod test_accounts;
@@ -29,9 +37,10 @@ mod verdict;
 mod verified_trace;
 
 pub use account::{Account, ForwardingRule, Issuance};
+pub use action::{Action, ActionKind, MAX_TRANSFERS, Recipient};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
-pub use content::{Action, PaymentContent, Recipient};
+pub use content::PaymentContent;
 pub use cost::declare_work;
 #[cfg(feature = "executor")]
 pub use executor::{Payments, list_credits};
@@ -42,9 +51,10 @@ pub use keys::{AccountSigner, KeySet, MAX_KEYS};
 pub use opening::OpeningRule;
 pub use outcome::Outcome;
 pub use payment::{
-    MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, MAX_TRANSFERS, PAYMENT_NAMESPACE, SignedPayment,
-    decode_payments, encode_payments, verify_payments, verify_payments_with_library,
+    MAX_PAYMENT_BYTES, MAX_REFERENCE_BYTES, PAYMENT_NAMESPACE, SignedPayment, decode_payments,
+    encode_payments, verify_payments, verify_payments_with_library,
 };
+pub use posting::{Asset, BalanceKind, ExecutedMessage, Posting};
 pub use public_keys::{InvalidPublicKey, check_public_key};
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};

@@ -5,6 +5,8 @@ use serde::{Deserialize, Serialize};
 
 use rubicon_types::DecodeError;
 
+use crate::Verdict;
+
 /// The outcome of one message in one block.
 ///
 /// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
@@ -61,7 +63,27 @@ pub enum Outcome {
 impl Outcome {
     /// Whether a payment with this outcome consumed its sequence number, and so can never run again.
     pub fn consumes_sequence(self) -> bool {
-        matches!(self, Self::Executed | Self::InsufficientFunds)
+        self.to_verdict().is_some()
+    }
+
+    /// The verdict on a payment with this outcome, if that consumed its sequence number.
+    #[inline]
+    pub(crate) fn to_verdict(self) -> Option<Verdict> {
+        match self {
+            Self::Executed => Some(Verdict::Executed),
+            Self::InsufficientFunds => Some(Verdict::Failed),
+            Self::Expired
+            | Self::LifetimeTooLong
+            | Self::UnknownSender
+            | Self::StaleSequence
+            | Self::SequenceGap
+            | Self::Credited
+            | Self::Forwarded
+            | Self::Bounced
+            | Self::Invalid
+            | Self::Unauthorized
+            | Self::FeeTooHigh => None,
+        }
     }
 }
 

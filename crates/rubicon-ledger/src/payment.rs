@@ -4,12 +4,7 @@
 //! content  = version:u8(1) flags:u8 sender:32 sequence:u64 expires_at_ms:u64
 //!            reference_length:u8 reference [max_fee:u64, if flags & 4]
 //!            [nonce:u64, if flags & 16] action [signers:keys, if flags & 2]
-//! action   = 0 count:u8 (recipient:32 amount:u64){count}     transfers
-//!          | 1                                               close
-//!          | 2 target:32 share_basis_points:u16              set forwarding
-//!          | 3 recipient:32 amount:u64                       mint
-//!          | 4 amount:u64                                    burn
-//!          | 5 threshold:u8 keys                             set keys
+//! action   = tag:u8 fields                 see the modules of `action`
 //! keys     = count:u8 key:32{count}
 //! payment  = content signature:64{one per signer, or 1}
 //! id       = BLAKE3(chain_id || content)
@@ -27,15 +22,14 @@ use rubicon_types::{
 };
 
 use crate::{
-    Action, KeySet, MAX_KEYS, PaymentContent, Recipient,
+    MAX_KEYS, MAX_TRANSFERS, PaymentContent,
+    action::{EncodedAction, RECIPIENT_BYTES},
     content::{count_optional_bytes, validate_content},
     keys::derive_key_sequence_owner,
 };
 
 /// The signature namespace of payments.
 pub const PAYMENT_NAMESPACE: &[u8] = b"rubicon-payment-v1";
-/// The maximum number of transfers under one signature.
-pub const MAX_TRANSFERS: usize = 255;
 /// The maximum length of a payment's reference.
 pub const MAX_REFERENCE_BYTES: usize = 64;
 /// The size of the largest valid payment.
@@ -57,14 +51,7 @@ const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
 const EXPIRY_OFFSET: usize = 42;
 pub(crate) const REFERENCE_OFFSET: usize = 51;
-pub(crate) const RECIPIENT_BYTES: usize = 40;
 pub(crate) const SIGNATURE_BYTES: usize = 64;
-pub(crate) const TRANSFERS_TAG: u8 = 0;
-pub(crate) const CLOSE_TAG: u8 = 1;
-pub(crate) const FORWARDING_TAG: u8 = 2;
-pub(crate) const MINT_TAG: u8 = 3;
-pub(crate) const BURN_TAG: u8 = 4;
-pub(crate) const KEYS_TAG: u8 = 5;
 
 /// A well-formed payment and its id. The signature is not necessarily valid.
 ///
@@ -206,7 +193,7 @@ impl SignedPayment {
     pub fn is_supported_in(&self, protocol_version: u32) -> bool {
         let unsupported_flags = match rubicon_types::get_rules_version(protocol_version) {
             ..3 => HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
-            3 if self.count_new_keys() == 0 => USES_KEY_SEQUENCE | HAS_NONCE,
+            3 if !self.changes_keys() => USES_KEY_SEQUENCE | HAS_NONCE,
             3 => HAS_NONCE,
             _ => 0,
         };
@@ -224,77 +211,9 @@ impl SignedPayment {
         &self.bytes[REFERENCE_OFFSET..self.reference_end_offset()]
     }
 
-    /// The transfers or the mint's recipient, without allocating. Empty for the other actions.
     #[inline(always)]
-    pub fn recipients(&self) -> impl ExactSizeIterator<Item = Recipient> + Clone + '_ {
-        let offset = self.action_offset();
-        let entries = match self.bytes[offset] {
-            TRANSFERS_TAG => {
-                &self.bytes[offset + 2..][..usize::from(self.bytes[offset + 1]) * RECIPIENT_BYTES]
-            }
-            MINT_TAG => &self.bytes[offset + 1..][..RECIPIENT_BYTES],
-            _ => &[],
-        };
-        entries
-            .as_chunks::<RECIPIENT_BYTES>()
-            .0
-            .iter()
-            .map(|entry| Recipient {
-                address: Address(*entry.first_chunk().expect("an entry has 40 bytes")),
-                amount: u64::from_le_bytes(*entry.last_chunk().expect("an entry has 40 bytes")),
-            })
-    }
-
-    /// The action. Allocates for transfers; see [`recipients`](Self::recipients).
-    pub fn action(&self) -> Action {
-        let offset = self.action_offset();
-        match self.bytes[offset] {
-            TRANSFERS_TAG => Action::Transfers(self.recipients().collect()),
-            CLOSE_TAG => Action::Close,
-            MINT_TAG => Action::Mint(self.recipients().next().expect("a mint has a recipient")),
-            BURN_TAG => Action::Burn(u64::from_le_bytes(self.read_array(offset + 1))),
-            KEYS_TAG => Action::SetKeys(
-                KeySet::read_from(&mut ByteReader::new(&self.bytes[offset + 1..]))
-                    .expect("the layout was validated"),
-            ),
-            _ => Action::SetForwarding {
-                target: Address(self.read_array(offset + 1)),
-                share_basis_points: u16::from_le_bytes(self.read_array(offset + 33)),
-            },
-        }
-    }
-
-    /// Whether the action is [`Action::Transfers`].
-    #[inline]
-    pub fn is_transfer(&self) -> bool {
-        self.bytes[self.action_offset()] == TRANSFERS_TAG
-    }
-
-    /// Whether the action is a mint or a burn.
-    #[inline]
-    pub fn changes_supply(&self) -> bool {
-        matches!(self.bytes[self.action_offset()], MINT_TAG | BURN_TAG)
-    }
-
-    /// The number of keys of [`Action::SetKeys`]; 0 for the other actions.
-    #[inline]
-    pub fn count_new_keys(&self) -> u8 {
-        match self.bytes[self.action_offset()..] {
-            [KEYS_TAG, _, count, ..] => count,
-            _ => 0,
-        }
-    }
-
-    /// What the action takes from the sender's balance, or `None` if that exceeds 64 bits.
-    #[inline]
-    pub fn sum_debits(&self) -> Option<u64> {
-        let offset = self.action_offset();
-        match self.bytes[offset] {
-            TRANSFERS_TAG => (self.recipients())
-                .try_fold(0u64, |sum, recipient| sum.checked_add(recipient.amount)),
-            BURN_TAG => Some(u64::from_le_bytes(self.read_array(offset + 1))),
-            _ => Some(0),
-        }
+    pub(crate) fn encoded_action(&self) -> EncodedAction<'_> {
+        EncodedAction(&self.bytes[self.action_offset()..])
     }
 
     /// Whether the content lists the signers. Otherwise the sender's address is the only one.

@@ -24,17 +24,6 @@ pub fn check_public_key(address: &Address) -> Result<(), InvalidPublicKey> {
 impl Action {
     /// Applies [`check_public_key`] to each address that would receive or control money.
     pub fn check_public_keys(&self) -> Result<(), InvalidPublicKey> {
-        match self {
-            Self::Transfers(recipients) => {
-                (recipients.iter()).try_for_each(|recipient| check_public_key(&recipient.address))
-            }
-            Self::Mint(recipient) => check_public_key(&recipient.address),
-            Self::SetForwarding {
-                target,
-                share_basis_points: 1..,
-            } => check_public_key(target),
-            Self::SetKeys(key_set) => key_set.keys.iter().try_for_each(check_public_key),
-            Self::SetForwarding { .. } | Self::Close | Self::Burn(_) => Ok(()),
-        }
+        self.check_addresses(check_public_key)
     }
 }

@@ -2,7 +2,7 @@
 
 use rubicon_types::Address;
 
-use crate::{Action, SignedPayment};
+use crate::SignedPayment;
 
 /// The highest sequence number of a payment with `allow_gaps`. A nanosecond clock reaches it in
 /// the year 2262, and an account that jumps to it has 2^63 - 1 consecutive numbers left.
@@ -65,21 +65,6 @@ impl SignedPayment {
         if self.allow_gaps() && self.sequence() > MAX_GAP_SEQUENCE {
             return Err(RuleError::SequenceJump(self.sequence()));
         }
-        if !self.is_transfer() {
-            self.check_setting()?;
-        }
-        (self.recipients()).try_for_each(|recipient| check_recipient(&recipient.address))
-    }
-
-    #[cold]
-    fn check_setting(&self) -> Result<(), RuleError> {
-        match self.action() {
-            Action::SetForwarding {
-                target,
-                share_basis_points: 1..,
-            } => check_recipient(&target),
-            Action::SetKeys(key_set) => key_set.keys.iter().try_for_each(check_recipient),
-            _ => Ok(()),
-        }
+        self.encoded_action().check_addresses(check_recipient)
     }
 }

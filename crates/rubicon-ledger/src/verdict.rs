@@ -29,11 +29,9 @@ pub fn decide_payment(
 ) -> Option<Verdict> {
     let has_used_number = leaf.sender == payment.sequence_owner()
         && (leaf.first_sequence..leaf.next_sequence).contains(&payment.sequence());
-    match Outcome::try_from(leaf.outcome).ok()? {
-        Outcome::Executed if leaf.id == *payment.id() => Some(Verdict::Executed),
-        Outcome::InsufficientFunds if leaf.id == *payment.id() => Some(Verdict::Failed),
-        _ => has_used_number.then(|| decide_displaced(payment, chain_time_ms)),
-    }
+    (Outcome::try_from(leaf.outcome).ok()?.to_verdict())
+        .filter(|_| leaf.id == *payment.id())
+        .or_else(|| has_used_number.then(|| decide_displaced(payment, chain_time_ms)))
 }
 
 /// The verdict on `payment` if another payment used its sequence number at `chain_time_ms`.

@@ -213,7 +213,7 @@ impl SendArguments {
             state.check_payment(&payment)?;
             let (sequence, next_sequence) = (content.sequence, state.account.get_next_sequence(&payment));
             let (subject, successor) = match content.uses_key_sequence {
-                true if payment.count_new_keys() == 0 => ("payment", "a further payment"),
+                true if !payment.changes_keys() => ("payment", "a further payment"),
                 true => ("key change", "a further key change"),
                 false => ("payment", "a further payment, but not a key change, which has its own numbers"),
             };

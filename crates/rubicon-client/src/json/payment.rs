@@ -1,5 +1,10 @@
 //! Signed payments in JSON.
 
+#![deny(
+    clippy::wildcard_enum_match_arm,
+    clippy::match_wildcard_for_single_variants
+)]
+
 use std::{fmt, str::FromStr};
 
 use rubicon_ledger::{Action, KeySet, PaymentContent, Recipient, SignedPayment};

@@ -13,8 +13,8 @@
 use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
 use crate::{
-    SignedPayment,
-    payment::{self, ALLOW_GAPS, TRANSFERS_TAG, VERSION},
+    ActionKind, SignedPayment,
+    payment::{self, ALLOW_GAPS, VERSION},
 };
 
 const HAS_SEQUENCE_DELTA: u8 = 2;
@@ -116,7 +116,7 @@ impl FieldCodec {
         if flags & HAS_NONCE != 0 {
             output.extend_from_slice(reader.read_array::<8>()?);
         }
-        output.push(TRANSFERS_TAG);
+        output.push(ActionKind::Transfers as u8);
         Ok(())
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use rubicon_ledger::{Outcome, PaymentsBlock, Transfer};
+use rubicon_ledger::{ExecutedMessage, Outcome, PaymentsBlock, Recipient, Transfer};
 use rubicon_types::{
     Address, BlockTrace, Hash, Header, Limits, QueueKey, ShardId, TraceEvent, TracedMessage,
     TracedSource,
@@ -261,4 +261,38 @@ impl Checker {
         assert!(progress.backlog_count <= backlog_count as u64);
         assert!(progress.backlog_count == backlog_count as u64 || progress.is_shard_congested);
     }
+}
+
+/// What the postings of the messages in `trace` add to each account's balance.
+pub fn sum_postings(trace: &BlockTrace, block: &PaymentsBlock) -> BTreeMap<Address, i128> {
+    let (mut changes, mut account) = (BTreeMap::new(), Address::default());
+    let read_amount = |payload| Transfer::decode(payload).unwrap().amount;
+    for event in trace.events() {
+        let message = match event.unwrap() {
+            TraceEvent::Group => continue,
+            TraceEvent::Slot(address) => {
+                account = address;
+                continue;
+            }
+            TraceEvent::Message(message) => message,
+        };
+        let executed = match message.source {
+            TracedSource::External { input_index, .. } => ExecutedMessage::Payment {
+                payment: &block.externals[input_index as usize],
+                outcome: message.outcome.try_into().unwrap(),
+                fee: message.charge.fee,
+            },
+            TracedSource::Internal { payload, .. } => ExecutedMessage::Transfer {
+                shard: block.header.shard,
+                account,
+                amount: read_amount(payload),
+                emitted: message.emitted().next().map(|emitted| Recipient {
+                    address: emitted.destination,
+                    amount: read_amount(emitted.payload),
+                }),
+            },
+        };
+        *changes.entry(account).or_default() += executed.compute_balance_change();
+    }
+    changes
 }

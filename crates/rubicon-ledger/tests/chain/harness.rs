@@ -12,7 +12,7 @@ use rubicon_ledger::{
 };
 use rubicon_types::{Address, BlockTrace, EpochConfig, Hash, Limits, ShardId, Signature, TICK_MS};
 
-use crate::checker::Checker;
+use crate::checker::{Checker, sum_postings};
 
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const EXECUTOR: Payments = Payments {
@@ -293,7 +293,20 @@ impl Chain {
             rubicon_ledger::verify_external_groups(&trace, &block.externals, &config).unwrap();
             self.checker
                 .check_block(&trace, block, self.master_height, engine.limits());
+            let read_balance = |state: &PaymentsState, address: &Address| {
+                (state.get_final_account(address)).map_or(0, |account| i128::from(account.balance))
+            };
+            let mut balances = sum_postings(&trace, block);
+            (balances.iter_mut()).for_each(|(address, sum)| *sum += read_balance(state, address));
             state.finalize_oldest();
+            // A trace of epoch 0 has no fees.
+            for (address, expected) in balances.iter().filter(|_| block.header.epoch > 0) {
+                assert_eq!(
+                    read_balance(state, address),
+                    *expected,
+                    "postings give the balance"
+                );
+            }
             queue.retain(|master_height| master_height >= block.header.retain_from_master_height);
         }
         for (destination, shard) in (0..).map(ShardId).zip(&mut self.shards) {

@@ -11,6 +11,7 @@ mod money;
 mod payments;
 mod pieces;
 mod planner;
+mod postings;
 mod promises;
 mod proofs;
 mod state;
