@@ -1,277 +1,208 @@
-//! Pippenger's bucket method with signed digits.
+//! Pippenger's method with signed digits, over terms that are sorted by digit.
 //!
-//! The lanes hold consecutive windows of the scalars, a *group*. One vector addition adds one point
-//! to a bucket of each of these windows, so two lanes never update the same bucket.
-
-use std::ops::Range;
+//! A 256-bit scalar has one *limb* per lane, and each limb has the same windows. For one window, a lane
+//! adds its terms in descending order of the digit's magnitude, and saves its sum after each magnitude.
+//! A term with the magnitude `d` is in `d` of those *suffix sums*, so their total is the window's.
+//! There are no buckets to update, so the cache does not limit a window's width.
 
 use crate::{
-    field::{Field, Words},
-    point::{Addend, AffinePoints, Points},
+    field::Field,
+    point::Points,
     scalar::{Scalar, add_multiple},
-    simd::{Arithmetic, MAX_LANE_COUNT, Row, Vector, prefetch},
+    simd::{Arithmetic, MAX_LANE_COUNT, Vector, prefetch},
+    storage::{PackedPoints, StoredAddend, StoredPoint, load_addend, load_points},
 };
 
-/// Each half of a scalar has its own groups, since half of the scalars have no upper half.
-const HALF_BITS: u32 = 128;
-/// The buckets of a group then fit the second-level cache.
-const MAX_DIGIT_BITS: u32 = 8;
-/// The terms whose buckets are selected before any is added, so that no addition waits for its digits.
-const CHUNK_LENGTH: usize = 64;
+/// The words of a scalar. So many terms with a one-word scalar cost as much as one with a full scalar.
+pub(crate) const WORD_COUNT: usize = 4;
+const MAX_WINDOW_BITS: u32 = 13;
+/// How many additions ahead a point is prefetched.
+const PREFETCH_DISTANCE: usize = 2;
 
-/// The signed scalar of one point.
-#[derive(Clone, Copy)]
-pub(crate) struct Multiplier {
-    pub magnitude: Scalar,
-    pub is_negative: bool,
+/// The widths of a limb's windows, from the least significant.
+pub(crate) struct WindowPlan {
+    widths: Vec<u32>,
+    /// The word that has each window's bias.
+    pub bias_word: u64,
 }
 
-/// The windows that share the lanes.
-#[derive(Clone, Copy)]
-struct Group {
-    offset_bits: u32,
-    digit_bits: u32,
+/// A window holds its digit plus this, so digits range from `-bias` to `bias + 1`.
+fn get_bias(width: u32) -> usize {
+    (1 << (width - 1)) - 1
 }
 
-/// One lane of packed [`Points`]. Row `i` has word `i` of each coordinate.
-#[derive(Clone, Copy, Default)]
-#[repr(align(32))]
-struct Bucket([Row; 5]);
-
-/// The buckets to which one term is added, and the lanes in which its digit is negative.
-#[derive(Clone, Copy, Default)]
-struct Selection {
-    indices: [u16; MAX_LANE_COUNT],
-    negative_lanes: u8,
-}
-
-impl Group {
-    /// A window holds its digit plus this, so digits range from `-bias` to `bias + 1`.
-    fn get_bias(self) -> u64 {
-        (1 << (self.digit_bits - 1)) - 1
-    }
-
-    /// Reads this group's digits of `multiplier`, which includes the biases.
-    #[inline(always)]
-    fn select_buckets(self, multiplier: &Multiplier, lane_count: usize) -> Selection {
-        let half_index = (self.offset_bits / HALF_BITS) as usize;
-        let [low, high] = multiplier.magnitude.0.as_chunks().0[half_index];
-        let half = u128::from(high) << 64 | u128::from(low);
-        let (windows, bias) = (
-            (half >> (self.offset_bits % HALF_BITS)) as u64,
-            self.get_bias(),
-        );
-        let mut selection = Selection::default();
-        for (lane, index) in selection.indices[..lane_count].iter_mut().enumerate() {
-            let window = windows >> (lane as u32 * self.digit_bits) & (2 * bias + 1);
-            let digit = window as i16 - bias as i16;
-            *index = digit.unsigned_abs() * lane_count as u16 + lane as u16;
-            selection.negative_lanes |= u8::from(digit < 0) << lane;
-        }
-        selection
+impl WindowPlan {
+    /// Chooses the windows that sum `row_count` terms with full scalars fastest.
+    pub fn new(row_count: usize, lane_count: usize) -> Self {
+        let limb_bits = 256 / lane_count as u32;
+        let list_widths = |count: u32| (0..count).map(move |index| (limb_bits + index) / count);
+        // A suffix sum costs about as much as adding 1.5 terms.
+        let estimate_cost = |count: &u32| -> usize {
+            (list_widths(*count).map(|width| row_count + (3 << width) / 4)).sum()
+        };
+        let counts = limb_bits.div_ceil(MAX_WINDOW_BITS)..=limb_bits / 2;
+        let widths = Vec::from_iter(list_widths(
+            (counts.min_by_key(estimate_cost)).expect("the range is not empty"),
+        ));
+        let word_widths = widths.iter().rev().cycle().take(widths.len() * lane_count / WORD_COUNT);
+        let bias_word = word_widths.fold(0, |word, &width| word << width | get_bias(width) as u64);
+        Self { widths, bias_word }
     }
 }
 
-/// Divides the half at `offset_bits` into the groups that sum `term_count` terms fastest.
-fn plan_groups(
-    offset_bits: u32,
-    term_count: usize,
-    lane_count: u32,
-) -> impl Iterator<Item = Group> {
-    let lane_bits = HALF_BITS / lane_count;
-    let list_widths = move |count: u32| (0..count).map(move |index| (lane_bits + index) / count);
-    // Summing a bucket costs about as much as adding 2.5 terms.
-    let estimate_cost = |count: &u32| -> usize {
-        list_widths(*count)
-            .map(|bits| term_count + (5 << bits) / 4)
-            .sum()
-    };
-    let group_count = (lane_bits / MAX_DIGIT_BITS..=lane_bits / 2).min_by_key(estimate_cost);
-    list_widths(group_count.expect("the range is not empty")).scan(
-        offset_bits,
-        move |next_offset, digit_bits| {
-            let offset_bits =
-                std::mem::replace(next_offset, *next_offset + lane_count * digit_bits);
-            Some(Group {
-                offset_bits,
-                digit_bits,
-            })
-        },
-    )
-}
-
-/// Returns the integer that has its group's bias in every window.
-fn sum_biases(groups: &[Group], lane_count: u32) -> [u64; 4] {
-    let mut halves = [0u128; 2];
-    for group in groups {
-        for offset_bits in (0..lane_count).map(|lane| group.offset_bits + lane * group.digit_bits) {
-            halves[(offset_bits / HALF_BITS) as usize] |=
-                u128::from(group.get_bias()) << (offset_bits % HALF_BITS);
-        }
-    }
-    std::array::from_fn(|index| (halves[index / 2] >> (index % 2 * 64)) as u64)
-}
-
-/// Returns Σ `multipliers[i]` times point `i` in every lane.
+/// The scalars of one multiplication, including the biases, as one column per word.
 ///
-/// The first `short_count` magnitudes must be at most 2^127, so that they fit the lower half with
-/// their biases. Their digits in the upper half are then zero.
+/// Each of the first `full_count` rows is the scalar of the point with its index. Each later row has
+/// the one-word scalars of the next four points, and column `i` counts 2^(64 `i`) times.
+pub(crate) struct Multipliers {
+    plan: WindowPlan,
+    columns: [Vec<u64>; WORD_COUNT],
+    full_count: usize,
+}
+
+impl Multipliers {
+    /// Each of `short_words` includes `plan.bias_word`.
+    pub fn new(plan: WindowPlan, full_scalars: &[Scalar], short_words: &[u64]) -> Self {
+        let row_count = full_scalars.len() + short_words.len().div_ceil(WORD_COUNT);
+        let mut columns = [(); WORD_COUNT].map(|()| vec![plan.bias_word; row_count]);
+        for (row, Scalar(words)) in full_scalars.iter().enumerate() {
+            // A scalar is below 2^254, and the biases are below 2^255.
+            let mut biased = [plan.bias_word; WORD_COUNT];
+            add_multiple(&mut biased, words, 1);
+            unroll!(index in [0, 1, 2, 3] { columns[index][row] = biased[index] });
+        }
+        for (index, word) in short_words.iter().enumerate() {
+            columns[index % WORD_COUNT][full_scalars.len() + index / WORD_COUNT] = *word;
+        }
+        Self {
+            plan,
+            columns,
+            full_count: full_scalars.len(),
+        }
+    }
+
+    /// The number of points, including those that pad the last row.
+    pub fn count_points(&self) -> usize {
+        self.full_count + (self.columns[0].len() - self.full_count) * WORD_COUNT
+    }
+}
+
+/// The order of the additions for one window of every limb.
+#[derive(Default)]
+struct Schedule {
+    /// For each lane and step, twice the index of a point, plus one if its digit is negative.
+    terms: [Vec<u32>; MAX_LANE_COUNT],
+    /// For each step, the lanes that add their last term of a magnitude.
+    finished_lanes: Vec<u8>,
+    /// For each magnitude and lane, how many sums the lane has saved once it has finished that magnitude.
+    saved_counts: Vec<[u16; MAX_LANE_COUNT]>,
+}
+
+impl Schedule {
+    /// A counting sort of each lane's terms.
+    #[inline(always)]
+    fn sort_terms(&mut self, multipliers: &Multipliers, lane_count: usize, offset_bits: u32, width: u32) {
+        let (row_count, bias) = (multipliers.columns[0].len(), get_bias(width));
+        self.finished_lanes.clear();
+        self.finished_lanes.resize(row_count, 0);
+        self.saved_counts.resize(bias + 1, [0; MAX_LANE_COUNT]);
+        let mut cursors = vec![0u32; 1 << width];
+        for (lane, terms) in self.terms[..lane_count].iter_mut().enumerate() {
+            let offset_bits = lane * 256 / lane_count + offset_bits as usize;
+            let (column_index, mask) = (offset_bits / 64, cursors.len() - 1);
+            let column = &multipliers.columns[column_index];
+            let read_window = |word: &u64| (word >> (offset_bits % 64)) as usize & mask;
+            cursors.fill(0);
+            column.iter().for_each(|word| cursors[read_window(word)] += 1);
+            let (mut end, mut saved_count) = (0, 0);
+            for magnitude in (1..=bias + 1).rev() {
+                let start = end;
+                end += std::mem::replace(&mut cursors[bias + magnitude], end);
+                if magnitude <= bias {
+                    end += std::mem::replace(&mut cursors[bias - magnitude], end);
+                }
+                self.finished_lanes[end.max(1) as usize - 1] |= u8::from(end > start) << lane;
+                saved_count += u16::from(end > start);
+                self.saved_counts[magnitude - 1][lane] = saved_count;
+            }
+            // Terms with the digit 0 are last, so they are in no saved sum.
+            cursors[bias] = end;
+            // The final additions prefetch beyond the end.
+            terms.resize(row_count + PREFETCH_DISTANCE, 0);
+            let (full_words, short_words) = column.split_at(multipliers.full_count);
+            let runs = [(full_words, 0, 1), (short_words, full_words.len() + column_index, WORD_COUNT)];
+            for (words, first_point, stride) in runs {
+                for (row, window) in words.iter().map(read_window).enumerate() {
+                    let point_index = (first_point + row * stride) as u32;
+                    terms[cursors[window] as usize] = point_index << 1 | u32::from(window < bias);
+                    cursors[window] += 1;
+                }
+            }
+        }
+    }
+
+    /// Fills `saved_sums`: entry `i` of a lane is its sum at its `i`th save. Entry 0 is the identity.
+    #[inline(always)]
+    fn add_terms<F: Field<Vector: Vector>>(&self, points: &[StoredAddend], saved_sums: &mut [StoredPoint]) {
+        let lane_count = F::Vector::LANE_COUNT;
+        let mut sum = Points::<F>::create_identity();
+        PackedPoints::new(&sum).copy_lanes(saved_sums);
+        let mut saved_counts = [0; MAX_LANE_COUNT];
+        for (step, &finished_lanes) in self.finished_lanes.iter().enumerate() {
+            let (mut addends, mut negated_lanes) = ([&points[0]; MAX_LANE_COUNT], 0);
+            for (lane, terms) in self.terms[..lane_count].iter().enumerate() {
+                prefetch(points.as_ptr().wrapping_add(terms[step + PREFETCH_DISTANCE] as usize >> 1));
+                addends[lane] = &points[terms[step] as usize >> 1];
+                negated_lanes |= (terms[step] as u8 & 1) << lane;
+            }
+            sum = sum.add_affine(&load_addend(|lane| addends[lane]), negated_lanes);
+            let mut remaining_lanes = finished_lanes;
+            let packed = PackedPoints::new(&sum);
+            while remaining_lanes != 0 {
+                let lane = remaining_lanes.trailing_zeros() as usize % lane_count;
+                remaining_lanes &= remaining_lanes - 1;
+                saved_counts[lane] += 1;
+                packed.copy_lane(lane, &mut saved_sums[saved_counts[lane] * lane_count + lane]);
+            }
+        }
+    }
+}
+
+/// Returns the sum of each of `points` times its scalar, in every lane.
 #[inline(always)]
 pub(crate) fn sum_multiples<F: Field<Vector: Vector>>(
-    mut multipliers: Vec<Multiplier>,
-    short_count: usize,
-    points: &[AffinePoints<Words<F>>],
+    multipliers: &Multipliers,
+    points: &[StoredAddend],
 ) -> Points<F> {
-    let (lane_count, term_count) = (F::Vector::LANE_COUNT as u32, multipliers.len());
-    let groups: Vec<_> = plan_groups(0, term_count, lane_count)
-        .chain(plan_groups(HALF_BITS, term_count - short_count, lane_count))
-        .collect();
-    let biases = sum_biases(&groups, lane_count);
-    for multiplier in &mut multipliers {
-        add_multiple(&mut multiplier.magnitude.0, &biases, 1);
-    }
-    let (mut sum, mut buckets) = (Points::<F>::create_identity(), Vec::new());
-    for group in groups.into_iter().rev() {
-        let start = if group.offset_bits < HALF_BITS {
-            0
-        } else {
-            short_count
-        };
+    let (lane_count, widths) = (F::Vector::LANE_COUNT, &multipliers.plan.widths);
+    let limb_bits = 256 / lane_count as u32;
+    let max_saved_count = widths.iter().fold(0, |count, &width| count.max(get_bias(width) + 1));
+    let mut saved_sums = vec![StoredPoint::default(); (max_saved_count + 1) * lane_count];
+    let (mut schedule, mut offset_bits) = (Schedule::default(), limb_bits);
+    let mut limb_sums = Points::<F>::create_identity();
+    for &width in widths.iter().rev() {
+        offset_bits -= width;
         F::Vector::call_outlined(
             #[inline(always)]
-            || fill_buckets::<F>(&mut buckets, group, start..term_count, &multipliers, points),
+            || schedule.sort_terms(multipliers, lane_count, offset_bits, width),
         );
-        for window_sum in split_lanes(&sum_buckets::<F>(&buckets))[..lane_count as usize]
-            .iter()
-            .rev()
-        {
-            sum =
-                (sum.multiply_by_power_of_two(group.digit_bits)).add(&load_points(|_| window_sum));
+        F::Vector::call_outlined(
+            #[inline(always)]
+            || schedule.add_terms::<F>(points, &mut saved_sums),
+        );
+        limb_sums = limb_sums.multiply_by_power_of_two(width);
+        for counts in &schedule.saved_counts {
+            limb_sums = limb_sums.add(&load_points(
+                #[inline(always)]
+                |lane| &saved_sums[usize::from(counts[lane]) * lane_count + lane],
+            ));
         }
+    }
+    let mut lanes = [StoredPoint::default(); MAX_LANE_COUNT];
+    PackedPoints::new(&limb_sums).copy_lanes(&mut lanes);
+    let mut sum = load_points::<F>(|_| &lanes[lane_count - 1]);
+    for limb_sum in lanes[..lane_count - 1].iter().rev() {
+        sum = (sum.multiply_by_power_of_two(limb_bits)).add(&load_points(|_| limb_sum));
     }
     sum
-}
-
-/// Adds each term to `buckets[|digit| * LANE_COUNT + lane]`. `multipliers` include the biases.
-#[inline(always)]
-fn fill_buckets<F: Field<Vector: Vector>>(
-    buckets: &mut Vec<Bucket>,
-    group: Group,
-    terms: Range<usize>,
-    multipliers: &[Multiplier],
-    points: &[AffinePoints<Words<F>>],
-) {
-    let (lane_count, bias) = (F::Vector::LANE_COUNT, group.get_bias());
-    buckets.clear();
-    buckets.resize(
-        (bias as usize + 2) * lane_count,
-        split_lanes(&Points::<F>::create_identity())[0],
-    );
-    let buckets = &mut buckets[..];
-    let mut selections = [Selection::default(); CHUNK_LENGTH + 1];
-    for start in terms.clone().step_by(CHUNK_LENGTH) {
-        let chunk = &multipliers[start..terms.end.min(start + CHUNK_LENGTH)];
-        for (selection, multiplier) in selections.iter_mut().zip(chunk) {
-            *selection = group.select_buckets(multiplier, lane_count);
-        }
-        for (offset, multiplier) in chunk.iter().enumerate() {
-            let term = start + offset;
-            let (source, source_lane) = (&points[term / lane_count], term % lane_count);
-            let is_negated =
-                source.negated_lanes >> source_lane & 1 != u8::from(multiplier.is_negative);
-            let Selection {
-                indices,
-                negative_lanes,
-            } = &selections[offset];
-            let negative_lanes = negative_lanes ^ u8::from(is_negated).wrapping_neg();
-            let addend = broadcast_point::<F>(source, source_lane, negative_lanes);
-            let bucket_points = load_points::<F>(|lane| &buckets[usize::from(indices[lane])]);
-            for &index in &selections[offset + 1].indices[..lane_count] {
-                prefetch(buckets.as_ptr().wrapping_add(index.into()));
-            }
-            store_points(&bucket_points.add_affine(&addend), buckets, indices);
-        }
-    }
-}
-
-/// Returns the point of `source_lane` in every lane, negated in `negative_lanes`.
-#[inline(always)]
-fn broadcast_point<F: Field<Vector: Vector>>(
-    source: &AffinePoints<Words<F>>,
-    source_lane: usize,
-    negative_lanes: u8,
-) -> Addend<F> {
-    let Addend {
-        sum,
-        difference,
-        product,
-    } = &source.addend;
-    let parts = [
-        (sum, difference),
-        (difference, sum),
-        (product, &source.negated_product),
-    ];
-    let mut words = [[F::Vector::splat(0); 5]; 3];
-    unroll!(part in [0, 1, 2] { unroll!(index in 0..5 {
-        let positive = F::Vector::splat(parts[part].0[index].as_lanes()[source_lane]);
-        let negative = F::Vector::splat(parts[part].1[index].as_lanes()[source_lane]);
-        words[part][index] = positive.replace_lanes(negative_lanes, negative);
-    });});
-    Addend {
-        sum: F::unpack(words[0]),
-        difference: F::unpack(words[1]),
-        product: F::unpack(words[2]),
-    }
-}
-
-/// Returns Σ `digit * bucket` for each lane.
-#[inline(always)]
-fn sum_buckets<F: Field<Vector: Vector>>(buckets: &[Bucket]) -> Points<F> {
-    let (mut suffix_sum, mut weighted_sum) = (Points::create_identity(), Points::create_identity());
-    for lanes in buckets.chunks_exact(F::Vector::LANE_COUNT).skip(1).rev() {
-        suffix_sum = suffix_sum.add(&load_points(|lane| &lanes[lane]));
-        weighted_sum = suffix_sum.add(&weighted_sum);
-    }
-    weighted_sum
-}
-
-#[inline(always)]
-fn load_points<'a, F: Field<Vector: Vector>>(
-    get_bucket: impl Fn(usize) -> &'a Bucket,
-) -> Points<F> {
-    let [mut x, mut y, mut z, mut t] = [[F::Vector::splat(0); 5]; 4];
-    unroll!(index in 0..5 {
-        [x[index], y[index], z[index], t[index]] = F::Vector::load_rows(#[inline(always)] |lane| &get_bucket(lane).0[index]);
-    });
-    Points {
-        x: F::unpack(x),
-        y: F::unpack(y),
-        z: F::unpack(z),
-        t: F::unpack(t),
-    }
-}
-
-#[inline(always)]
-fn store_points<F: Field<Vector: Vector>>(
-    points: &Points<F>,
-    buckets: &mut [Bucket],
-    indices: &[u16; MAX_LANE_COUNT],
-) {
-    let (x, y, z, t) = (
-        points.x.pack(),
-        points.y.pack(),
-        points.z.pack(),
-        points.t.pack(),
-    );
-    unroll!(index in 0..5 {
-        let words = [x[index], y[index], z[index], t[index]];
-        F::Vector::store_rows(words, #[inline(always)] |lane, row| buckets[usize::from(indices[lane])].0[index] = row);
-    });
-}
-
-#[inline(always)]
-fn split_lanes<F: Field<Vector: Vector>>(points: &Points<F>) -> [Bucket; MAX_LANE_COUNT] {
-    let mut lanes = [Bucket::default(); MAX_LANE_COUNT];
-    store_points(points, &mut lanes, &[0, 1, 2, 3, 4, 5, 6, 7]);
-    lanes
 }

@@ -4,7 +4,7 @@
 //! it also holds for equal points and for points of small order.
 
 use crate::{
-    field::{Field, Words},
+    field::{Element, Field},
     simd::Arithmetic,
 };
 
@@ -30,8 +30,6 @@ const SQRT_MINUS_ONE: [u64; 5] = [
     0x78595a6804c9e,
     0x2b8324804fc1d,
 ];
-/// The vectors whose square roots are computed together, which hides the latency of a squaring.
-pub(crate) const CHAIN_COUNT: usize = 4;
 
 /// Points in extended coordinates, with T = XY / Z. Each coordinate is a product.
 #[derive(Clone, Copy)]
@@ -50,149 +48,66 @@ pub(crate) struct Addend<F> {
     pub product: F,
 }
 
-/// Decoded points, with Z = 1, packed for storage.
+/// Encoded points: y, and the parity of x.
 #[derive(Clone, Copy)]
-pub(crate) struct AffinePoints<T> {
-    pub addend: Addend<T>,
-    /// The `product` of the negated points, whose `sum` and `difference` are swapped.
-    pub negated_product: T,
-    /// One set bit for each lane that holds the negation of the encoded point.
-    pub negated_lanes: u8,
-}
-
-impl<F: Field> AffinePoints<F> {
-    #[inline(always)]
-    pub fn pack(&self) -> AffinePoints<Words<F>> {
-        AffinePoints {
-            addend: Addend {
-                sum: self.addend.sum.pack(),
-                difference: self.addend.difference.pack(),
-                product: self.addend.product.pack(),
-            },
-            negated_product: self.negated_product.pack(),
-            negated_lanes: self.negated_lanes,
-        }
-    }
-}
-
-/// Encoded points, and the equation x^2 = u / v that remains to be solved for them.
-#[derive(Clone, Copy)]
-pub(crate) struct CompressedPoints<F> {
-    y: F,
-    u: F,
-    v: F,
+pub(crate) struct EncodedPoints<F> {
+    y: Element<F>,
     even_lanes: u8,
 }
 
-/// The factor in the low 255 bits of `words`.
-#[inline(always)]
-pub(crate) fn read_coordinate<F: Field>(words: [F::Vector; 4]) -> F {
-    let mut digits = [words[0].keep_low_bits(51); 5];
-    unroll!(index in [1, 2, 3] {
-        let low_bits = 13 * index as u32;
-        let high = words[index].keep_low_bits(51 - low_bits).shift_left(low_bits);
-        digits[index] = words[index - 1].shift_right(64 - low_bits).add(high);
-    });
-    digits[4] = words[3].shift_right(12).keep_low_bits(51);
-    F::from_digits(digits)
+/// The value of x^2, as the fraction u / v. The denominator is not zero for any y.
+#[derive(Clone, Copy)]
+pub(crate) struct SquareFraction<F> {
+    pub u: Element<F>,
+    pub v: Element<F>,
 }
 
-impl<F: Field> CompressedPoints<F> {
+impl<F: Field> EncodedPoints<F> {
     /// Reads the four words of each encoding. ZIP-215 accepts y >= p, and a sign bit on x = 0.
     #[inline(always)]
     pub fn new(words: [F::Vector; 4]) -> Self {
-        let (y, one) = (read_coordinate::<F>(words), F::from_integer(1));
-        let y_squared = y.square().to_factor();
         Self {
-            y,
-            u: y_squared.subtract(&one).reduce(),
-            v: (y_squared.multiply(&F::from_constant(CURVE_D)))
-                .add(&one)
-                .to_factor(),
+            y: Element::from_words(words),
             even_lanes: words[3].shift_right(63).find_zero_lanes(),
         }
     }
 
-    /// Returns uv, the base for [`raise_to_root_exponent`].
     #[inline(always)]
-    pub fn compute_base(&self) -> F {
-        self.u.multiply(&self.v).to_factor()
-    }
-
-    /// Returns u times `power`, which is (uv)^((p - 5) / 8). That is a root for a point on the curve.
-    #[inline(always)]
-    pub fn compute_root(&self, power: &F) -> F {
-        self.u.multiply(power).to_factor()
-    }
-
-    /// Returns the lanes in which `root` is x or -x, and those in which it is a *root*: one of
-    /// these, or one of these times the square root of -1.
-    #[inline(always)]
-    pub fn check_root(&self, root: &F) -> (u8, u8) {
-        let check = root.square().to_factor().multiply(&self.v);
-        let exact_lanes = check.subtract(&self.u).find_zero_lanes();
-        (
-            exact_lanes,
-            exact_lanes | check.add(&self.u).find_zero_lanes(),
-        )
-    }
-
-    /// Returns `None` unless `root` is a root in every lane, which shows that the points are on the curve.
-    #[inline(always)]
-    pub fn decompress(&self, root: &F) -> Option<AffinePoints<F>> {
-        let Self { y, even_lanes, .. } = self;
-        let (exact_lanes, root_lanes) = self.check_root(root);
-        if root_lanes != F::Vector::ALL_LANES {
-            return None;
+    pub fn compute_square(&self) -> SquareFraction<F> {
+        let (y_squared, one) = (self.y.square(), Element::from_integer(1));
+        SquareFraction {
+            u: y_squared.subtract(&one),
+            v: (y_squared.multiply(&Element::from_constant(CURVE_D))).add(&one),
         }
-        let mut x = root.multiply(&F::from_constant(SQRT_MINUS_ONE)).to_factor();
-        for (limb, root_limb) in x.as_limbs_mut().iter_mut().zip(root.as_limbs()) {
-            *limb = limb.replace_lanes(exact_lanes, *root_limb);
-        }
-        let (z, t) = (F::from_integer(1), x.multiply(y));
-        let addend = Points { x, y: *y, z, t }.to_addend();
-        Some(AffinePoints {
-            addend,
-            negated_product: F::from_integer(0).subtract(&addend.product).to_factor(),
-            negated_lanes: x.find_even_lanes() ^ even_lanes,
-        })
+    }
+
+    /// Returns the points with Z = 1, and the lanes in which they are the encoded ones. In those
+    /// lanes, the untrusted `root` is x or -x: the curve equation is checked here.
+    #[inline(always)]
+    pub fn decompress(&self, root: &Element<F>) -> (Addend<F>, u8) {
+        let negated_lanes = root.as_factor().find_even_lanes() ^ self.even_lanes;
+        let x = root.replace_lanes(negated_lanes, &Element::from_integer(0).subtract(root));
+        let (sum, difference, t) = (self.y.add(&x), self.y.subtract(&x), x.multiply(&self.y));
+        let product = t.multiply(&Element::from_constant(TWICE_CURVE_D));
+        // Twice the curve equation: 2 (y + x)(y - x) = 2 + 2d (xy)^2.
+        let right_side = t.multiply(&product).add(&Element::from_integer(2));
+        let valid_lanes = (sum.multiply(&difference).double()).find_equal_lanes(&right_side);
+        let addend = Addend {
+            sum: *sum.as_factor(),
+            difference: *difference.as_factor(),
+            product: *product.as_factor(),
+        };
+        (addend, valid_lanes)
     }
 }
 
-/// Raises at most [`CHAIN_COUNT`] factors to the power (p - 5) / 8 = 2^252 - 3.
-#[inline(always)]
-pub(crate) fn raise_to_root_exponent<F: Field>(powers: &mut [F]) {
-    /// Each step squares that many times, and multiplies by the value before the step with that index.
-    /// The exponents are 2^n - 1 for n = 2, 4, 5, 10, 20, 25, 50, 100, 200 and 250, then the result.
-    const STEPS: [(usize, usize); 11] = [
-        (1, 0),
-        (2, 1),
-        (1, 0),
-        (5, 3),
-        (10, 4),
-        (5, 3),
-        (25, 6),
-        (50, 7),
-        (100, 8),
-        (50, 7),
-        (2, 0),
-    ];
-    let mut history = [[F::from_integer(0); CHAIN_COUNT]; STEPS.len()];
-    for (step, (square_count, factor_step)) in STEPS.into_iter().enumerate() {
-        history[step][..powers.len()].copy_from_slice(powers);
-        F::Vector::call_outlined(
-            #[inline(always)]
-            || {
-                for _ in 0..square_count {
-                    for power in &mut *powers {
-                        *power = power.square().to_factor();
-                    }
-                }
-            },
-        );
-        for (power, factor) in powers.iter_mut().zip(&history[factor_step]) {
-            *power = power.multiply(factor).to_factor();
-        }
+impl<F: Field> SquareFraction<F> {
+    /// Returns a square root in the lanes that have one. `power` is (uv)^((p - 5) / 8).
+    #[inline(always)]
+    pub fn compute_root(&self, power: &Element<F>) -> Element<F> {
+        let root = self.u.multiply(power);
+        let exact_lanes = root.square().multiply(&self.v).find_equal_lanes(&self.u);
+        (root.multiply(&Element::from_constant(SQRT_MINUS_ONE))).replace_lanes(exact_lanes, &root)
     }
 }
 
@@ -208,70 +123,87 @@ impl<F: Field> Points<F> {
         }
     }
 
-    /// Whether every lane is the identity.
+    /// Returns one set bit for each lane whose order divides the cofactor 8.
     #[inline(always)]
-    pub fn is_identity(&self) -> bool {
-        let identity_lanes = self.x.find_zero_lanes()
-            & self.y.subtract(&self.z).find_zero_lanes()
-            & !self.z.find_zero_lanes();
-        identity_lanes == F::Vector::ALL_LANES
+    pub fn find_small_order_lanes(&self) -> u8 {
+        let Self { x, y, z, .. } = self.multiply_by_power_of_two(3);
+        x.find_zero_lanes() & y.subtract(&z).find_zero_lanes() & !z.find_zero_lanes()
     }
 
+    /// Adds points with Z = 1, in seven multiplications. It subtracts in `negated_lanes`.
     #[inline(always)]
-    fn to_addend(self) -> Addend<F> {
-        let product = self
-            .t
-            .to_factor()
-            .multiply(&F::from_constant(TWICE_CURVE_D));
-        Addend {
-            sum: self.y.add(&self.x).to_factor(),
-            difference: self.y.subtract(&self.x).to_factor(),
-            product: product.to_factor(),
-        }
-    }
-
-    /// Adds points with Z = 1, in seven multiplications.
-    #[inline(always)]
-    pub fn add_affine(&self, addend: &Addend<F>) -> Self {
-        self.complete_addition(addend, &self.z)
+    pub fn add_affine(&self, addend: &Addend<F>, negated_lanes: u8) -> Self {
+        self.complete_addition(addend, &self.z, negated_lanes)
     }
 
     #[inline(always)]
     pub fn add(&self, other: &Self) -> Self {
+        self.add_or_subtract(other, 0)
+    }
+
+    #[inline(always)]
+    pub fn add_or_subtract(&self, other: &Self, negated_lanes: u8) -> Self {
         F::Vector::call_outlined(
             #[inline(always)]
             move || {
                 let z_product = self.z.to_factor().multiply(&other.z.to_factor());
-                self.complete_addition(&other.to_addend(), &z_product)
+                let product = (other.t.to_factor()).multiply(&F::from_constant(TWICE_CURVE_D));
+                let addend = Addend {
+                    sum: other.y.add(&other.x).to_factor(),
+                    difference: other.y.subtract(&other.x).to_factor(),
+                    product: product.to_factor(),
+                };
+                self.complete_addition(&addend, &z_product, negated_lanes)
             },
         )
     }
 
+    /// Doubles `exponent` times, by section 3.3 of the paper.
     #[inline(always)]
     pub fn multiply_by_power_of_two(mut self, exponent: u32) -> Self {
-        for _ in 0..exponent {
-            self = self.add(&self);
-        }
-        self
+        F::Vector::call_outlined(
+            #[inline(always)]
+            move || {
+                for remaining_count in (0..exponent).rev() {
+                    let (a, b) = (self.x.to_factor().square(), self.y.to_factor().square());
+                    let z_squared = self.z.to_factor().square();
+                    let sum_squared = self.x.add(&self.y).to_factor().square();
+                    let (g, h) = (a.subtract(&b), a.add(&b));
+                    let f = z_squared.add(&z_squared).add(&g).reduce();
+                    let e = h.subtract(&sum_squared).reduce();
+                    let (g, h) = (g.to_factor(), h.to_factor());
+                    (self.x, self.y, self.z) = (e.multiply(&f), g.multiply(&h), g.multiply(&f));
+                    // A doubling does not read T.
+                    if remaining_count == 0 {
+                        self.t = e.multiply(&h);
+                    }
+                }
+                self
+            },
+        )
     }
 
-    /// The letters are those of the paper.
+    /// The letters are those of the paper. Negating the addend swaps its sum with its difference,
+    /// and negates `c`, which swaps `f` with `g`.
     #[inline(always)]
-    fn complete_addition(&self, addend: &Addend<F>, z_product: &F) -> Self {
-        let a = self
-            .y
-            .subtract(&self.x)
-            .to_factor()
-            .multiply(&addend.difference);
-        let b = self.y.add(&self.x).to_factor().multiply(&addend.sum);
-        let c = self.t.to_factor().multiply(&addend.product);
+    fn complete_addition(&self, addend: &Addend<F>, z_product: &F, negated_lanes: u8) -> Self {
+        let Addend {
+            sum,
+            difference,
+            product,
+        } = addend;
+        let a = (self.y.subtract(&self.x).to_factor())
+            .multiply(&difference.replace_lanes(negated_lanes, sum));
+        let b = (self.y.add(&self.x).to_factor())
+            .multiply(&sum.replace_lanes(negated_lanes, difference));
+        let c = self.t.to_factor().multiply(product);
         let (e, h) = (b.subtract(&a).to_factor(), b.add(&a).to_factor());
         let d = z_product.add(z_product);
         let (f, g) = (d.subtract(&c).to_factor(), d.add(&c).to_factor());
         Self {
             t: e.multiply(&h),
-            x: f.multiply(&e),
-            y: g.multiply(&h),
+            x: f.replace_lanes(negated_lanes, &g).multiply(&e),
+            y: g.replace_lanes(negated_lanes, &f).multiply(&h),
             z: f.multiply(&g),
         }
     }

@@ -1,4 +1,4 @@
-//! Remembers the square roots that decompress public keys, each about a fifth of a signature's cost.
+//! Remembers the square roots that decompress public keys, each about a third of a signature's cost.
 //!
 //! An entry is only a guess: the kernel checks it against the curve equation before every use. So the
 //! cache needs no keys and no lock, and a collision or a torn entry costs only time.
@@ -74,7 +74,6 @@ impl RootCache {
     }
 
     /// The stored root of each of `keys`, or zeros. Each pass prefetches for the next one.
-    #[inline(always)]
     pub fn guess_roots(&self, keys: &[&Row]) -> Vec<Row> {
         const CHUNK_LENGTH: usize = 64;
         let mut roots = vec![Row::default(); keys.len()];
@@ -104,21 +103,17 @@ impl RootCache {
         self.guess_roots(&[key])[0]
     }
 
-    /// Stores the root with the 51-bit `digits`. In a full set, a byte of `key` selects the slot.
+    /// In a full set, a byte of `key` selects the slot.
     #[inline(always)]
-    pub fn store_root(&self, key: &Row, digits: [u64; 5]) {
+    pub fn store_root(&self, key: &Row, root: &Row) {
         let (set_index, tag) = self.locate_key(key);
         let tags = self.tags[set_index].load(Relaxed);
         let way =
             (find_way(tags, tag).or(find_way(tags, 0))).unwrap_or(usize::from(key[25]) % WAY_COUNT);
         let new_tags = tags & !(0xff << (8 * way)) | u64::from(tag) << (8 * way);
         self.tags[set_index].store(new_tags, Relaxed);
-        for (index, word) in self.sets[set_index][way].0.iter().enumerate() {
-            let used_bits = 13 * index;
-            word.store(
-                digits[index] >> used_bits | digits[index + 1] << (51 - used_bits),
-                Relaxed,
-            );
+        for (word, bytes) in (self.sets[set_index][way].0.iter()).zip(root.as_chunks().0) {
+            word.store(u64::from_le_bytes(*bytes), Relaxed);
         }
     }
 }
@@ -134,12 +129,10 @@ mod tests {
         let mut rng = StdRng::seed_from_u64(1);
         let keys: Vec<Row> = (0..10_000).map(|_| rng.random()).collect();
         let cache = RootCache::new(15_000);
-        for (number, key) in (1..).zip(&keys) {
-            cache.store_root(key, [number, 0, 0, 0, 0]);
-        }
+        keys.iter().for_each(|key| cache.store_root(key, key));
         let roots = cache.guess_roots(&Vec::from_iter(&keys));
-        let hit_count = ((1u64..).zip(roots))
-            .filter(|(number, root)| root[..8] == number.to_le_bytes())
+        let hit_count = (keys.iter().zip(roots))
+            .filter(|(key, root)| *key == root)
             .count();
         assert!(hit_count > 9_400, "hit_count is {hit_count}");
     }

@@ -1,8 +1,8 @@
 //! Integers modulo the group order L = 2^252 + c, as little-endian words.
 
 const GROUP_ORDER: [u64; 4] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
-/// 2^256, 2^320 and so on up to 2^576, modulo L.
-const WORD_WEIGHTS: [[u64; 4]; 6] = [
+/// 2^256, 2^320 and so on up to 2^704, modulo L.
+const WORD_WEIGHTS: [[u64; 4]; 8] = [
     [
         0xd6ec31748d98951d,
         0xc6ef5bf4737dcf70,
@@ -38,6 +38,18 @@ const WORD_WEIGHTS: [[u64; 4]; 6] = [
         0x0665e1db6eaba043,
         0xcb5c63aa97a331b5,
         0x0eec73d217f5be65,
+    ],
+    [
+        0xe372e8efd301e8d4,
+        0xad24db5f36cabecd,
+        0xf2ee573e5a6e5f71,
+        0x0b5c63aa97a331b4,
+    ],
+    [
+        0x08b75da238929add,
+        0x8438a23a6dac7e11,
+        0x9e530b773599cec7,
+        0x02ee573e5a6e5f71,
     ],
 ];
 
@@ -90,21 +102,25 @@ impl Scalar {
         (words.iter().rev().lt(GROUP_ORDER.iter().rev())).then_some(Self(words))
     }
 
-    /// Returns `factor` times the little-endian integer `digest`.
+    /// Returns the little-endian integer `digest` times `factor` times 2^(64 `word_shift`).
     #[inline(always)]
-    pub fn multiply_digest(digest: &[u8; 64], factor: u128) -> Self {
-        Self::reduce_words(multiply_words::<10>(&decode_words::<8>(digest), factor))
+    pub fn multiply_digest(digest: &[u8; 64], factor: u64, word_shift: usize) -> Self {
+        let mut product = [0; 9];
+        add_multiple(&mut product, &decode_words::<8>(digest), factor);
+        Self::reduce_words(product, word_shift)
     }
 
-    /// Reduces 4 to 10 words.
+    /// Reduces `words` times 2^(64 `word_shift`). `N` is 4 to 9, and `word_shift` at most 3.
     #[inline(always)]
-    fn reduce_words<const N: usize>(words: [u64; N]) -> Self {
-        // Each of at most six multiples is below 2^316.
-        let mut sum = [words[0], words[1], words[2], words[3], 0];
-        for index in 4..N {
-            add_multiple(&mut sum, &WORD_WEIGHTS[index - 4], words[index]);
+    fn reduce_words<const N: usize>(words: [u64; N], word_shift: usize) -> Self {
+        let (low_words, high_words) = words.split_at(4 - word_shift);
+        let mut sum = [0; 5];
+        sum[word_shift..4].copy_from_slice(low_words);
+        // Each of at most eight multiples is below 2^316.
+        for (word, word_weight) in high_words.iter().zip(&WORD_WEIGHTS) {
+            add_multiple(&mut sum, word_weight, *word);
         }
-        // 2^252 is -c modulo L, and `quotient * c` is below 2^192.
+        // 2^252 is -c modulo L, and `quotient * c` is below 2^193.
         let quotient = u128::from(sum[4]) << 4 | u128::from(sum[3] >> 60);
         let mut remainder = [sum[0], sum[1], sum[2], sum[3] & ((1 << 60) - 1)];
         add_multiple(&mut remainder, &GROUP_ORDER, 1);
@@ -117,7 +133,7 @@ impl Scalar {
     #[inline(always)]
     pub fn add(mut self, other: Self) -> Self {
         add_multiple(&mut self.0, &other.0, 1);
-        Self::reduce_words(self.0)
+        Self::reduce_words(self.0, 0)
     }
 
     #[inline(always)]
@@ -130,16 +146,17 @@ impl Scalar {
 
 /// A sum of up to 2^64 products, reduced only at the end.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct ProductSum([u64; 7]);
+pub(crate) struct ProductSum([u64; 6]);
 
 impl ProductSum {
     #[inline(always)]
-    pub fn add_product(&mut self, scalar: Scalar, factor: u128) {
-        add_multiple(&mut self.0, &multiply_words::<6>(&scalar.0, factor), 1);
+    pub fn add_product(&mut self, scalar: Scalar, factor: u64) {
+        add_multiple(&mut self.0, &scalar.0, factor);
     }
 
-    pub fn to_scalar(self) -> Scalar {
-        Scalar::reduce_words(self.0)
+    /// Returns the sum times 2^(64 `word_shift`).
+    pub fn to_scalar(self, word_shift: usize) -> Scalar {
+        Scalar::reduce_words(self.0, word_shift)
     }
 }
 
@@ -166,14 +183,14 @@ mod tests {
         let (mut sum, mut expected_sum) = (ProductSum::default(), BigUint::ZERO);
         for _ in 0..20_000 {
             let digest = draw_words::<8>(&mut rng).map(u64::to_le_bytes);
-            let [low, high] = draw_words(&mut rng).map(u128::from);
-            let (digest, factor) = (digest.as_flattened(), high << 64 | low);
-            let product = Scalar::multiply_digest(digest.try_into().unwrap(), factor);
-            let expected = BigUint::from_bytes_le(digest) * factor % &order;
+            let ([factor], word_shift) = (draw_words(&mut rng), rng.random_range(0..4));
+            let digest = digest.as_flattened();
+            let product = Scalar::multiply_digest(digest.try_into().unwrap(), factor, word_shift);
+            let expected = ((BigUint::from_bytes_le(digest) * factor) << (64 * word_shift)) % &order;
             sum.add_product(product, factor);
             expected_sum += &expected * factor;
             for (actual, expected) in [
-                (sum.to_scalar().add(product), &expected_sum + &expected),
+                (sum.to_scalar(word_shift).add(product), (&expected_sum << (64 * word_shift)) + &expected),
                 (product.negate(), &order - &expected),
                 (product, expected),
             ] {

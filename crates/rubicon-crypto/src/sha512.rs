@@ -35,74 +35,141 @@ const ROUND_CONSTANTS: [u64; 80] = [
     0x4cc5d4becb3e42b6, 0x597f299cfc657e2a, 0x5fcb6fab3ad6faec, 0x6c44198c4a475817,
 ];
 
-/// Returns `SHA-512(R || A || prefix || message)` for each item.
-pub(crate) fn compute_challenges<V: Vector>(
-    prefix: &[u8],
-    items: &[BatchItem<'_>],
-) -> Vec<[u8; 64]> {
-    let mut digests = vec![[0; 64]; items.len()];
-    let mut messages: [Vec<u8>; MAX_LANE_COUNT] = Default::default();
-    for (items, digests) in items
-        .chunks(V::LANE_COUNT)
-        .zip(digests.chunks_mut(V::LANE_COUNT))
-    {
-        for (message, item) in messages.iter_mut().zip(items) {
-            write_padded_message(message, prefix, item);
+/// Computes `SHA-512(R || A || prefix || message)`, for one vector of items at a time.
+pub(crate) struct ChallengeHasher<'a> {
+    prefix: &'a [u8],
+    lanes: [PaddedInput; MAX_LANE_COUNT],
+    /// An input length whose last block has only padding, and that block's round inputs.
+    padding: (usize, [u64; 80]),
+}
+
+#[derive(Default)]
+struct PaddedInput {
+    bytes: Vec<u8>,
+    /// The length before the padding.
+    length: usize,
+}
+
+impl PaddedInput {
+    /// The prefix and the padding are kept from the last input of the same length.
+    #[inline(always)]
+    fn write_item(&mut self, prefix: &[u8], item: &BatchItem<'_>) {
+        let message_offset = 64 + prefix.len();
+        if self.length != message_offset + item.message.len() {
+            self.length = message_offset + item.message.len();
+            let bit_count = (8 * self.length as u128).to_be_bytes();
+            let padded_length = (self.length + 1 + bit_count.len()).next_multiple_of(BLOCK_BYTES);
+            self.bytes.clear();
+            self.bytes.resize(padded_length - bit_count.len(), 0);
+            self.bytes.extend_from_slice(&bit_count);
+            self.bytes[64..message_offset].copy_from_slice(prefix);
+            self.bytes[self.length] = 0x80;
         }
+        self.bytes[..32].copy_from_slice(&item.signature[..32]);
+        self.bytes[32..64].copy_from_slice(&item.public_key);
+        self.bytes[message_offset..self.length].copy_from_slice(item.message);
+    }
+
+    #[inline(always)]
+    fn as_blocks(&self) -> &[[u8; BLOCK_BYTES]] {
+        self.bytes.as_chunks().0
+    }
+}
+
+impl<'a> ChallengeHasher<'a> {
+    pub fn new(prefix: &'a [u8]) -> Self {
+        Self {
+            prefix,
+            lanes: Default::default(),
+            padding: (0, [0; 80]),
+        }
+    }
+
+    /// Returns the digests of `items`, which must not be empty or exceed the lanes.
+    #[inline(never)]
+    pub fn hash_items<V: Vector>(&mut self, items: &[BatchItem<'_>]) -> [[u8; 64]; MAX_LANE_COUNT] {
         V::call_outlined(
             #[inline(always)]
-            || hash_padded_messages::<V>(&messages[..items.len()], digests),
-        );
+            || {
+                for (lane, input) in self.lanes[..V::LANE_COUNT].iter_mut().enumerate() {
+                    input.write_item(self.prefix, &items[lane.min(items.len() - 1)]);
+                }
+                self.hash_lanes::<V>()
+            },
+        )
     }
-    digests
+
+    /// A lane whose input has ended hashes zeros, and its later states are ignored.
+    #[inline(always)]
+    fn hash_lanes<V: Vector>(&mut self) -> [[u8; 64]; MAX_LANE_COUNT] {
+        let (lanes, mut digests) = (&self.lanes[..V::LANE_COUNT], [[0; 64]; MAX_LANE_COUNT]);
+        let mut state = [V::splat(0); 8];
+        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] { state[index] = V::splat(INITIAL_STATE[index]) });
+        let length = lanes[0].length;
+        let are_lengths_equal = lanes.iter().all(|lane| lane.length == length);
+        let block_count = (lanes.iter()).fold(0, |count, lane| lane.as_blocks().len().max(count));
+        for block_index in 0..block_count {
+            if are_lengths_equal && block_index * BLOCK_BYTES >= length {
+                // That is half of the blocks of a payment.
+                if self.padding.0 != length {
+                    self.padding = (length, expand_block(&lanes[0].as_blocks()[block_index]));
+                }
+                compress_constant_block(&mut state, &self.padding.1);
+            } else {
+                let mut schedule = [V::splat(0); 16];
+                for (row, words) in schedule.as_chunks_mut().0.iter_mut().enumerate() {
+                    *words = swap_bytes(V::load_rows(
+                        #[inline(always)]
+                        |lane| {
+                            let block = lanes[lane].as_blocks().get(block_index);
+                            &block.unwrap_or(&[0; BLOCK_BYTES]).as_chunks().0[row]
+                        },
+                    ));
+                }
+                compress_block(&mut state, schedule);
+            }
+            if are_lengths_equal && block_index + 1 < block_count {
+                continue;
+            }
+            for (row, words) in state.as_chunks().0.iter().enumerate() {
+                V::store_rows(
+                    swap_bytes(*words),
+                    #[inline(always)]
+                    |lane, bytes| {
+                        if block_index < lanes[lane].as_blocks().len() {
+                            digests[lane].as_chunks_mut().0[row] = bytes;
+                        }
+                    },
+                );
+            }
+        }
+        digests
+    }
 }
 
-fn write_padded_message(output: &mut Vec<u8>, prefix: &[u8], item: &BatchItem<'_>) {
-    output.clear();
-    output.extend_from_slice(&item.signature[..32]);
-    output.extend_from_slice(&item.public_key);
-    output.extend_from_slice(prefix);
-    output.extend_from_slice(item.message);
-    let bit_count = (8 * output.len() as u128).to_be_bytes();
-    output.push(0x80);
-    let padded_length = (output.len() + bit_count.len()).next_multiple_of(BLOCK_BYTES);
-    output.resize(padded_length - bit_count.len(), 0);
-    output.extend_from_slice(&bit_count);
+/// Returns the message schedule of `block` plus the round constants.
+fn expand_block(block: &[u8; BLOCK_BYTES]) -> [u64; 80] {
+    let mut schedule = [0; 80];
+    for (word, bytes) in schedule.iter_mut().zip(block.as_chunks().0) {
+        *word = u64::from_be_bytes(*bytes);
+    }
+    for index in 16..80 {
+        let (early, late) = (schedule[index - 15], schedule[index - 2]);
+        let sigma_0 = early.rotate_right(1) ^ early.rotate_right(8) ^ early >> 7;
+        let sigma_1 = late.rotate_right(19) ^ late.rotate_right(61) ^ late >> 6;
+        let terms = [sigma_0, sigma_1, schedule[index - 7]];
+        schedule[index] = (terms.into_iter()).fold(schedule[index - 16], u64::wrapping_add);
+    }
+    std::array::from_fn(|index| schedule[index].wrapping_add(ROUND_CONSTANTS[index]))
 }
 
-/// A lane whose message has ended hashes zeros, and its later states are ignored.
 #[inline(always)]
-fn hash_padded_messages<V: Vector>(messages: &[Vec<u8>], digests: &mut [[u8; 64]]) {
-    let mut state = [V::splat(0); 8];
-    unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] { state[index] = V::splat(INITIAL_STATE[index]) });
-    let block_count = messages.iter().map(Vec::len).max().unwrap_or(0) / BLOCK_BYTES;
-    for block_index in 0..block_count {
-        let blocks: [_; MAX_LANE_COUNT] = std::array::from_fn(|lane| {
-            messages
-                .get(lane)?
-                .as_chunks::<BLOCK_BYTES>()
-                .0
-                .get(block_index)
-        });
-        let mut schedule = [V::splat(0); 16];
-        for (row, words) in schedule.as_chunks_mut().0.iter_mut().enumerate() {
-            let get_row =
-                |lane: usize| &blocks[lane].unwrap_or(&[0; BLOCK_BYTES]).as_chunks().0[row];
-            *words = swap_bytes(V::load_rows(get_row));
-        }
-        compress_block(&mut state, schedule);
-        for (row, words) in state.as_chunks().0.iter().enumerate() {
-            V::store_rows(
-                swap_bytes(*words),
-                #[inline(always)]
-                |lane, bytes| {
-                    if blocks[lane].is_some() {
-                        digests[lane].as_chunks_mut().0[row] = bytes;
-                    }
-                },
-            );
-        }
+fn compress_constant_block<V: Vector>(state: &mut [V; 8], round_inputs: &[u64; 80]) {
+    let mut variables = *state;
+    for inputs in round_inputs.as_chunks::<8>().0 {
+        unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] { variables = run_round(variables, V::splat(inputs[index])) });
     }
+    unroll!(index in [0, 1, 2, 3, 4, 5, 6, 7] { state[index] = state[index].add(variables[index]) });
 }
 
 #[inline(always)]

@@ -192,7 +192,7 @@ fn verify_batch_with_zebra(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> b
 }
 
 fn verify_batch_with_kernel(kernel: &Kernel, namespace: &[u8], items: &[BatchItem<'_>]) -> bool {
-    kernel.verify_batch(&frame_message(namespace, &[]), items)
+    kernel.verify_batch(&frame_message(namespace, &[]), items, &[])
 }
 
 fn verify_batch_with_commonware<'a>(namespace: &[u8], checks: &[SignatureCheck<'a>]) -> bool {

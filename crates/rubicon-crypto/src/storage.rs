@@ -1,0 +1,92 @@
+//! Single points in memory, from which any lane can load them.
+
+use crate::{
+    field::Field,
+    point::{Addend, Points},
+    simd::{Arithmetic, Row, Vector},
+};
+
+/// One lane of an [`Addend`] with Z = 1, in two cache lines: five words per factor.
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+pub(crate) struct StoredAddend([Row; 4]);
+
+/// One lane of [`Points`]. Row `i` has word `i` of each coordinate.
+#[derive(Clone, Copy, Default)]
+#[repr(align(32))]
+pub(crate) struct StoredPoint([Row; 5]);
+
+#[inline(always)]
+pub(crate) fn load_addend<'a, F: Field<Vector: Vector>>(
+    get_addend: impl Fn(usize) -> &'a StoredAddend,
+) -> Addend<F> {
+    let mut words = [F::Vector::splat(0); 16];
+    unroll!(index in [0, 1, 2, 3] {
+        words.as_chunks_mut().0[index] = F::Vector::load_rows(#[inline(always)] |lane| &get_addend(lane).0[index]);
+    });
+    let factors = words.as_chunks().0;
+    Addend {
+        sum: F::unpack(factors[0]),
+        difference: F::unpack(factors[1]),
+        product: F::unpack(factors[2]),
+    }
+}
+
+/// Writes each lane of `addend` to `addends[get_index(lane)]`.
+#[inline(always)]
+pub(crate) fn store_addend<F: Field<Vector: Vector>>(
+    addend: &Addend<F>,
+    addends: &mut [StoredAddend],
+    get_index: impl Fn(usize) -> usize,
+) {
+    let mut words = [F::Vector::splat(0); 16];
+    let factors = words.as_chunks_mut().0;
+    (factors[0], factors[1]) = (addend.sum.pack(), addend.difference.pack());
+    factors[2] = addend.product.pack();
+    unroll!(index in [0, 1, 2, 3] {
+        F::Vector::store_rows(words.as_chunks().0[index], #[inline(always)] |lane, row| addends[get_index(lane)].0[index] = row);
+    });
+}
+
+#[inline(always)]
+pub(crate) fn load_points<'a, F: Field<Vector: Vector>>(
+    get_point: impl Fn(usize) -> &'a StoredPoint,
+) -> Points<F> {
+    let [mut x, mut y, mut z, mut t] = [[F::Vector::splat(0); 5]; 4];
+    unroll!(index in 0..5 {
+        [x[index], y[index], z[index], t[index]] = F::Vector::load_rows(#[inline(always)] |lane| &get_point(lane).0[index]);
+    });
+    Points {
+        x: F::unpack(x),
+        y: F::unpack(y),
+        z: F::unpack(z),
+        t: F::unpack(t),
+    }
+}
+
+/// Packed [`Points`], from which single lanes are copied.
+pub(crate) struct PackedPoints<V>([[V; 5]; 4]);
+
+impl<V: Vector> PackedPoints<V> {
+    #[inline(always)]
+    pub fn new<F: Field<Vector = V>>(Points { x, y, z, t }: &Points<F>) -> Self {
+        Self([x.pack(), y.pack(), z.pack(), t.pack()])
+    }
+
+    #[inline(always)]
+    pub fn copy_lane(&self, lane: usize, output: &mut StoredPoint) {
+        unroll!(index in 0..5 { unroll!(coordinate in [0, 1, 2, 3] {
+            output.0[index].as_chunks_mut().0[coordinate] = self.0[coordinate][index].as_lanes()[lane].to_le_bytes();
+        });});
+    }
+
+    /// Copies all lanes.
+    #[inline(always)]
+    pub fn copy_lanes(&self, outputs: &mut [StoredPoint]) {
+        let [x, y, z, t] = &self.0;
+        unroll!(index in 0..5 {
+            let words = [x[index], y[index], z[index], t[index]];
+            V::store_rows(words, #[inline(always)] |lane, row| outputs[lane].0[index] = row);
+        });
+    }
+}
