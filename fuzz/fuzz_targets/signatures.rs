@@ -1,15 +1,17 @@
-//! Every kernel gives the verdicts and hashes of the independent libraries.
+//! Every kernel gives the verdicts and hashes of the independent libraries, whatever its hints are.
 //!
 //! The input is a list of records. Each makes a valid signature, and may then alter it.
 
 #![no_main]
 
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::EIGHT_TORSION};
-use rubicon_crypto::{BatchItem, Kernel};
+use rubicon_crypto::{BatchItem, Hint, Kernel};
 use rubicon_types::{Hash, PublicKey, Signature, SignatureCheck, verify_signatures_with_library};
 use sha2::{Digest, Sha512};
 
 const MAX_RECORDS: usize = 48;
+/// A kernel ignores the hints of a shorter batch.
+const MIN_HINTED_LENGTH: usize = 64;
 
 /// Returns an encoded point and its secret scalar. The last two kinds need not be on the curve.
 fn create_point(kind: u8, seed: u8, raw: &[u8; 32]) -> ([u8; 32], Scalar) {
@@ -56,13 +58,30 @@ fn read_record<'a>(input: &mut &'a [u8]) -> Option<SignatureCheck<'a>> {
     })
 }
 
+/// Returns the true hints of `items`, of which the input replaces up to two.
+fn create_hints(kernel: &Kernel, items: &[BatchItem<'_>], input: &[u8]) -> Vec<Hint> {
+    let mut hints = kernel.compute_hints(items);
+    for [index, hint @ ..] in input.as_chunks::<33>().0.iter().take(2) {
+        if let Some(replaced) = hints.get_mut(usize::from(*index)) {
+            *replaced = *hint;
+        }
+    }
+    hints
+}
+
 fn check_input(mut input: &[u8]) {
+    let whole_input = input;
     let checks: Vec<_> = std::iter::from_fn(|| read_record(&mut input))
         .take(MAX_RECORDS)
         .collect();
-    let (valid, invalid): (Vec<&SignatureCheck<'_>>, _) =
-        (checks.iter()).partition(|check| verify_signatures_with_library(b"", [**check]));
-    let valid: Vec<_> = valid.into_iter().map(BatchItem::from).collect();
+    let all_items = Vec::from_iter(checks.iter().map(BatchItem::from));
+    let (valid, invalid): (Vec<usize>, _) =
+        (0..checks.len()).partition(|&index| verify_signatures_with_library(b"", [checks[index]]));
+    let mut valid = Vec::from_iter(valid.into_iter().map(|index| all_items[index]));
+    if whole_input.len() % 2 == 1 {
+        let length = MIN_HINTED_LENGTH + valid.len();
+        valid = valid.into_iter().cycle().take(length).collect();
+    }
     let messages: Vec<_> = checks.iter().map(|check| check.message).collect();
     let hashes: Vec<_> = messages.iter().map(|message| Hash::of(message).0).collect();
     let kernels = Kernel::list_supported();
@@ -72,19 +91,26 @@ fn check_input(mut input: &[u8]) {
     );
     for kernel in kernels {
         assert_eq!(kernel.hash_messages(&[], &messages), hashes);
+        // Errors that cancel in a group are missed with a probability of 2^-15.
         assert!(
-            kernel.verify_batch(&[0], &valid),
+            (0..4).any(|_| kernel.find_forgeries(&[0], &all_items) == invalid),
+            "{} does not find the forgeries {invalid:?}",
+            kernel.name()
+        );
+        assert!(
+            kernel.verify_batch(&[0], &valid, &create_hints(&kernel, &valid, whole_input)),
             "{} rejected {valid:?}",
             kernel.name()
         );
         // One at a time, so that none hides another.
-        for (index, check) in invalid.iter().enumerate().take(3) {
+        for (position, &index) in invalid.iter().enumerate().take(3) {
             let mut items = valid.clone();
-            items.insert(valid.len() * index / 2, BatchItem::from(*check));
+            items.insert(valid.len() * position / 2, all_items[index]);
             assert!(
-                !kernel.verify_batch(&[0], &items),
-                "{} accepted {check:?}",
-                kernel.name()
+                !kernel.verify_batch(&[0], &items, &create_hints(&kernel, &items, whole_input)),
+                "{} accepted {:?}",
+                kernel.name(),
+                checks[index]
             );
         }
     }

@@ -78,9 +78,18 @@ pub(crate) fn decompress_by_roots<F: Field<Vector: Vector>>(
                 |start, points, roots| {
                     let count = (indexes.len() - start).min(F::Vector::LANE_COUNT);
                     let get_index = |lane| indexes[start + lane];
-                    store_points(points, roots, count, get_index, addends, &mut invalid_indexes);
+                    store_points(
+                        points,
+                        roots,
+                        count,
+                        get_index,
+                        addends,
+                        &mut invalid_indexes,
+                    );
                     if let Some(cache) = cache {
-                        for (key, root) in selected[start..][..count].iter().zip(&roots.encode_lanes()) {
+                        for (key, root) in
+                            selected[start..][..count].iter().zip(&roots.encode_lanes())
+                        {
                             cache.store_root(key, root);
                         }
                     }
@@ -91,20 +100,28 @@ pub(crate) fn decompress_by_roots<F: Field<Vector: Vector>>(
     invalid_indexes
 }
 
-/// Decompresses the keys whose root is in `cache`. Returns the indexes of the others.
+/// Decompresses the `keys` that have a true entry in `roots`. Returns the indexes of the others.
 #[inline(always)]
-pub(crate) fn decompress_by_cache<F: Field<Vector: Vector>>(
+pub(crate) fn decompress_by_guesses<F: Field<Vector: Vector>>(
     keys: &[&Row],
-    cache: &RootCache,
+    roots: &[Option<Row>],
     addends: &mut [StoredAddend],
 ) -> Vec<usize> {
-    let roots = cache.guess_roots(keys);
-    let (hits, mut misses): (Vec<_>, Vec<_>) = (0..keys.len()).partition(|&index| roots[index] != [0; 32]);
+    let (hits, mut misses): (Vec<_>, Vec<_>) =
+        (0..keys.len()).partition(|&index| roots[index].is_some());
     for indexes in hits.chunks(F::Vector::LANE_COUNT) {
         let get_index = |lane: usize| indexes[lane.min(indexes.len() - 1)];
         let points = EncodedPoints::<F>::new(F::Vector::load_rows(|lane| keys[get_index(lane)]));
-        let roots = Element::from_words(F::Vector::load_rows(|lane| &roots[get_index(lane)]));
-        store_points(&points, &roots, indexes.len(), get_index, addends, &mut misses);
+        let get_root = |lane| roots[get_index(lane)].as_ref().unwrap_or(&[0; 32]);
+        let roots = Element::from_words(F::Vector::load_rows(get_root));
+        store_points(
+            &points,
+            &roots,
+            indexes.len(),
+            get_index,
+            addends,
+            &mut misses,
+        );
     }
     misses
 }
@@ -117,30 +134,43 @@ pub(crate) fn decompress_by_hints<F: Field<Vector: Vector>>(
     addends: &mut [StoredAddend],
 ) -> Vec<usize> {
     let lane_count = F::Vector::LANE_COUNT;
-    let groups = encodings.as_chunks::<HINT_GROUP_LENGTH>().0;
-    let group_count = match groups.len().min(hints.len()) {
+    let group_count = match (encodings.len() / HINT_GROUP_LENGTH).min(hints.len()) {
         ..MIN_HINT_COUNT => 0,
         count => count,
     };
     let mut failed_indexes = Vec::from_iter(group_count * HINT_GROUP_LENGTH..encodings.len());
     let chunk_count = (group_count * HINT_GROUP_LENGTH).div_ceil(HINTED_CHUNK_LENGTH);
-    let chunk_group_count = group_count.div_ceil(chunk_count.max(1)).max(1).next_multiple_of(lane_count);
+    let chunk_group_count = group_count
+        .div_ceil(chunk_count.max(1))
+        .max(1)
+        .next_multiple_of(lane_count);
     for start in (0..group_count).step_by(chunk_group_count) {
         let end = group_count.min(start + chunk_group_count);
         let mut points = Vec::with_capacity(chunk_group_count / lane_count * HINT_GROUP_LENGTH);
         let mut sums = Vec::with_capacity(chunk_group_count / lane_count);
         for first_group in (start..end).step_by(lane_count) {
             for member in 0..HINT_GROUP_LENGTH {
-                let get_row = |lane: usize| groups[(first_group + lane).min(end - 1)][member];
+                let get_row = |lane: usize| {
+                    encodings[(first_group + lane).min(end - 1) * HINT_GROUP_LENGTH + member]
+                };
                 points.push(EncodedPoints::<F>::new(F::Vector::load_rows(get_row)));
             }
             sums.push(Element::from_words(load_padded(&hints[first_group..end])));
         }
-        for (index, (points, roots)) in points.iter().zip(&solve_groups(&points, &sums)).enumerate() {
+        for (index, (points, roots)) in points.iter().zip(&solve_groups(&points, &sums)).enumerate()
+        {
             let first_group = start + index / HINT_GROUP_LENGTH * lane_count;
-            let get_index = |lane| (first_group + lane) * HINT_GROUP_LENGTH + index % HINT_GROUP_LENGTH;
+            let get_index =
+                |lane| (first_group + lane) * HINT_GROUP_LENGTH + index % HINT_GROUP_LENGTH;
             let count = lane_count.min(end - first_group);
-            store_points(points, roots, count, get_index, addends, &mut failed_indexes);
+            store_points(
+                points,
+                roots,
+                count,
+                get_index,
+                addends,
+                &mut failed_indexes,
+            );
         }
     }
     failed_indexes

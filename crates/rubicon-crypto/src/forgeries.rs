@@ -14,7 +14,7 @@ use crate::{
     scalar::{ProductSum, Scalar, add_multiple},
     sha512::ChallengeHasher,
     simd::{Arithmetic, MAX_LANE_COUNT, Vector},
-    storage::{PackedPoints, StoredAddend, StoredPoint, load_addend, load_points},
+    storage::{StoredAddend, StoredPoint, load_addend, load_points, store_points},
 };
 
 /// The cheapest for 1% to 3% of invalid signatures.
@@ -40,32 +40,50 @@ impl Term {
 }
 
 /// Returns the indexes of invalid `items`, ascending.
-pub(crate) fn find_forgeries<F: Field<Vector: Vector>>(prefix: &[u8], items: &[BatchItem<'_>]) -> Vec<usize> {
+pub(crate) fn find_forgeries<F: Field<Vector: Vector>>(
+    prefix: &[u8],
+    items: &[BatchItem<'_>],
+) -> Vec<usize> {
     let lane_count = F::Vector::LANE_COUNT;
     // Item `i` has the points `2 i` and `2 i + 1`, and `B` is last.
-    let encodings = items.iter().flat_map(|item| [&item.public_key, item.get_commitment()]);
+    let encodings = items
+        .iter()
+        .flat_map(|item| [&item.public_key, item.get_commitment()]);
     let encodings = Vec::from_iter(encodings.chain([&BASE_POINT]));
     let mut points = vec![StoredAddend::default(); encodings.len()];
     let mut responses = Vec::from_iter(items.iter().map(BatchItem::decode_response));
-    for point_index in decompress_by_roots::<F>(&encodings, &Vec::from_iter(0..points.len()), None, &mut points) {
+    for point_index in decompress_by_roots::<F>(
+        &encodings,
+        &Vec::from_iter(0..points.len()),
+        None,
+        &mut points,
+    ) {
         responses[point_index / 2] = None;
     }
     let mut hasher = ChallengeHasher::new(prefix);
-    let challenges = Vec::from_iter(
-        (items.chunks(lane_count)).flat_map(|items| hasher.hash_items::<F::Vector>(items).into_iter().take(items.len())),
-    );
+    let challenges = Vec::from_iter((items.chunks(lane_count)).flat_map(|items| {
+        hasher
+            .hash_items::<F::Vector>(items)
+            .into_iter()
+            .take(items.len())
+    }));
     let list_terms = |group: &[usize]| {
-        let (mut terms, mut response_sum) = (vec![Term::new(0, Scalar::default())], ProductSum::default());
+        let (mut terms, mut response_sum) =
+            (vec![Term::new(0, Scalar::default())], ProductSum::default());
         for &index in group {
             let weight = rand::rng().random_range(1..=MAX_WEIGHT);
             response_sum.add_product(responses[index].unwrap_or_default(), weight);
-            terms.push(Term::new(2 * index, Scalar::multiply_digest(&challenges[index], weight, 0)));
+            terms.push(Term::new(
+                2 * index,
+                Scalar::multiply_digest(&challenges[index], weight, 0),
+            ));
             terms.push(Term::new(2 * index + 1, Scalar([weight, 0, 0, 0])));
         }
         terms[0] = Term::new(points.len() - 1, response_sum.to_scalar(0).negate());
         terms
     };
-    let (mut suspects, malformed): (Vec<_>, Vec<_>) = (0..items.len()).partition(|&index| responses[index].is_some());
+    let (mut suspects, malformed): (Vec<_>, Vec<_>) =
+        (0..items.len()).partition(|&index| responses[index].is_some());
     for group_length in [GROUP_LENGTH, 1] {
         let mut members = Vec::new();
         for vector in suspects.chunks(group_length * lane_count) {
@@ -91,18 +109,23 @@ fn sum_lanes<F: Field<Vector: Vector>>(lanes: &[Vec<Term>], points: &[StoredAdde
     let lane_count = F::Vector::LANE_COUNT;
     let padding = Term::new(points.len() - 1, Scalar::default());
     let columns = Vec::from_iter((0..lanes[0].len()).map(|index| -> [Term; MAX_LANE_COUNT] {
-        std::array::from_fn(|lane| *(lanes.get(lane).and_then(|terms| terms.get(index))).unwrap_or(&padding))
+        std::array::from_fn(|lane| {
+            *(lanes.get(lane).and_then(|terms| terms.get(index))).unwrap_or(&padding)
+        })
     }));
     // The multiples 0 to 8 of each point.
     let mut tables = vec![StoredPoint::default(); columns.len() * TABLE_LENGTH * lane_count];
-    for (terms, table) in columns.iter().zip(tables.chunks_mut(TABLE_LENGTH * lane_count)) {
+    for (terms, table) in columns
+        .iter()
+        .zip(tables.chunks_mut(TABLE_LENGTH * lane_count))
+    {
         let addend = load_addend::<F>(|lane| &points[terms[lane].0]);
         let mut multiple = Points::create_identity();
         for (factor, entries) in table.chunks_mut(lane_count).enumerate() {
             if factor > 0 {
                 multiple = multiple.add_affine(&addend, 0);
             }
-            PackedPoints::new(&multiple).copy_lanes(entries);
+            store_points(&multiple, entries, |lane| lane);
         }
     }
     let mut sum = Points::<F>::create_identity();

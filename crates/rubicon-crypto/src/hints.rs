@@ -2,7 +2,7 @@
 //!
 //! Each encoding gives x^2. Eliminating three unknowns from the sum leaves a linear equation for the
 //! fourth, so shared inversions replace the square roots (Khabbazian, Gulliver and Bhargava, 2007).
-//! A false sum or a zero denominator gives false coordinates for that group alone.
+//! A false sum, or one in which some terms cancel, gives false coordinates for that group alone.
 
 use crate::{
     Hint,
@@ -27,9 +27,11 @@ pub(crate) fn compute_hints<F: Field<Vector: Vector>>(encodings: &[&Row]) -> Vec
     // A group occupies one lane of four consecutive vectors.
     let mut transposed = Vec::with_capacity(encodings.len() + HINT_GROUP_LENGTH * lane_count);
     for groups in groups.chunks(lane_count) {
-        for member in 0..HINT_GROUP_LENGTH {
-            transposed.extend((0..lane_count).map(|lane| groups[lane.min(groups.len() - 1)][member]));
-        }
+        transposed.extend(
+            (0..HINT_GROUP_LENGTH * lane_count).map(|index| {
+                groups[(index % lane_count).min(groups.len() - 1)][index / lane_count]
+            }),
+        );
     }
     let mut hints = Vec::with_capacity(groups.len() + lane_count);
     F::Vector::call_outlined(
@@ -57,7 +59,10 @@ pub(crate) fn compute_hints<F: Field<Vector: Vector>>(encodings: &[&Row]) -> Vec
 ///
 /// Below, `s` is the sum, and `a1` to `a4` are the squares of `x1` to `x4`.
 #[inline(always)]
-pub(crate) fn solve_groups<F: Field>(points: &[EncodedPoints<F>], sums: &[Element<F>]) -> Vec<Element<F>> {
+pub(crate) fn solve_groups<F: Field>(
+    points: &[EncodedPoints<F>],
+    sums: &[Element<F>],
+) -> Vec<Element<F>> {
     let mut values = Vec::with_capacity(points.len());
     let mut denominators = Vec::with_capacity(points.len());
     for points in points {
@@ -76,8 +81,10 @@ pub(crate) fn solve_groups<F: Field>(points: &[EncodedPoints<F>], sums: &[Elemen
     for ([a1, a2, a3, a4], s) in groups.iter().zip(sums) {
         // Squaring s - x1 - x2 = x3 + x4 twice gives c0 - c1 x1 - c2 x2 + c3 x1 x2 = 0.
         let (s_squared, twice_s, a12) = (s.square(), s.double(), a1.add(a2));
-        let k = (s_squared.add(&a12).subtract(&a3.add(a4))).multiply(&Element::from_constant(ONE_HALF));
-        let c0 = (k.square().add(&s_squared.multiply(&a12))).add(&a1.multiply(a2).subtract(&a3.multiply(a4)));
+        let k =
+            (s_squared.add(&a12).subtract(&a3.add(a4))).multiply(&Element::from_constant(ONE_HALF));
+        let c0 = (k.square().add(&s_squared.multiply(&a12)))
+            .add(&a1.multiply(a2).subtract(&a3.multiply(a4)));
         let (c1, c2) = (twice_s.multiply(&k.add(a2)), twice_s.multiply(&k.add(a1)));
         let c3 = k.add(&s_squared).double();
         // Squaring c0 - c1 x1 = (c2 - c3 x1) x2 gives x1.

@@ -29,8 +29,11 @@ pub(crate) struct RootCache {
     sets: Box<[[Slot; WAY_COUNT]]>,
 }
 
+/// The most keys that the cache holds, in 264 MiB.
+pub const MAX_CACHED_KEY_COUNT: usize = MAX_SLOT_COUNT * 2 / 3;
+
 /// Gives this process's batch verifications a cache for about `key_count` public keys, of 50 bytes
-/// each and 264 MiB at most. Only the first call has an effect.
+/// each, up to [`MAX_CACHED_KEY_COUNT`]. Only the first call has an effect.
 pub fn reserve_key_cache(key_count: usize) {
     SHARED.get_or_init(|| RootCache::new((key_count + key_count / 2).clamp(1, MAX_SLOT_COUNT)));
 }
@@ -73,34 +76,32 @@ impl RootCache {
         (set_index as usize, key[24].max(1))
     }
 
-    /// The stored root of each of `keys`, or zeros. Each pass prefetches for the next one.
-    pub fn guess_roots(&self, keys: &[&Row]) -> Vec<Row> {
-        const CHUNK_LENGTH: usize = 64;
-        let mut roots = vec![Row::default(); keys.len()];
-        for (keys, roots) in (keys.chunks(CHUNK_LENGTH)).zip(roots.chunks_mut(CHUNK_LENGTH)) {
-            for key in keys {
-                prefetch(&self.tags[self.locate_key(key).0]);
-            }
-            let mut slots = [None; CHUNK_LENGTH];
-            for (slot, key) in slots.iter_mut().zip(keys) {
-                let (set_index, tag) = self.locate_key(key);
-                *slot = find_way(self.tags[set_index].load(Relaxed), tag)
-                    .map(|way| &self.sets[set_index][way])
-                    .inspect(|&slot| prefetch(slot));
-            }
-            for (root, slot) in roots.iter_mut().zip(slots) {
-                let Some(Slot(words)) = slot else { continue };
-                for (bytes, word) in root.as_chunks_mut().0.iter_mut().zip(words) {
-                    *bytes = word.load(Relaxed).to_le_bytes();
-                }
-            }
-        }
-        roots
+    #[inline(always)]
+    fn find_slot(&self, key: &Row) -> Option<&Slot> {
+        let (set_index, tag) = self.locate_key(key);
+        find_way(self.tags[set_index].load(Relaxed), tag).map(|way| &self.sets[set_index][way])
     }
 
-    #[cfg(test)]
-    pub fn guess_root(&self, key: &Row) -> Row {
-        self.guess_roots(&[key])[0]
+    /// Starts loading what [`Self::prefetch_root`] reads.
+    #[inline(always)]
+    pub fn prefetch_tags(&self, key: &Row) {
+        prefetch(&self.tags[self.locate_key(key).0]);
+    }
+
+    /// Starts loading what [`Self::guess_root`] reads.
+    #[inline(always)]
+    pub fn prefetch_root(&self, key: &Row) {
+        self.find_slot(key).inspect(|&slot| prefetch(slot));
+    }
+
+    /// The stored root of `key`, or that of another key with its set and tag.
+    #[inline(always)]
+    pub fn guess_root(&self, key: &Row) -> Option<Row> {
+        let (Slot(words), mut root) = (self.find_slot(key)?, Row::default());
+        for (bytes, word) in root.as_chunks_mut().0.iter_mut().zip(words) {
+            *bytes = word.load(Relaxed).to_le_bytes();
+        }
+        Some(root)
     }
 
     /// In a full set, a byte of `key` selects the slot.
@@ -130,9 +131,8 @@ mod tests {
         let keys: Vec<Row> = (0..10_000).map(|_| rng.random()).collect();
         let cache = RootCache::new(15_000);
         keys.iter().for_each(|key| cache.store_root(key, key));
-        let roots = cache.guess_roots(&Vec::from_iter(&keys));
-        let hit_count = (keys.iter().zip(roots))
-            .filter(|(key, root)| *key == root)
+        let hit_count = (keys.iter())
+            .filter(|&key| cache.guess_root(key) == Some(*key))
             .count();
         assert!(hit_count > 9_400, "hit_count is {hit_count}");
     }

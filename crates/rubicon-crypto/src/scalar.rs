@@ -186,11 +186,15 @@ mod tests {
             let ([factor], word_shift) = (draw_words(&mut rng), rng.random_range(0..4));
             let digest = digest.as_flattened();
             let product = Scalar::multiply_digest(digest.try_into().unwrap(), factor, word_shift);
-            let expected = ((BigUint::from_bytes_le(digest) * factor) << (64 * word_shift)) % &order;
+            let expected =
+                ((BigUint::from_bytes_le(digest) * factor) << (64 * word_shift)) % &order;
             sum.add_product(product, factor);
             expected_sum += &expected * factor;
             for (actual, expected) in [
-                (sum.to_scalar(word_shift).add(product), (&expected_sum << (64 * word_shift)) + &expected),
+                (
+                    sum.to_scalar(word_shift).add(product),
+                    (&expected_sum << (64 * word_shift)) + &expected,
+                ),
                 (product.negate(), &order - &expected),
                 (product, expected),
             ] {

@@ -3,7 +3,7 @@
 use crate::{
     field::Field,
     point::{Addend, Points},
-    simd::{Arithmetic, Row, Vector},
+    simd::{Arithmetic, MAX_LANE_COUNT, Row, Vector},
 };
 
 /// One lane of an [`Addend`] with Z = 1, in two cache lines: five words per factor.
@@ -25,6 +25,23 @@ pub(crate) fn load_addend<'a, F: Field<Vector: Vector>>(
         words.as_chunks_mut().0[index] = F::Vector::load_rows(#[inline(always)] |lane| &get_addend(lane).0[index]);
     });
     let factors = words.as_chunks().0;
+    Addend {
+        sum: F::unpack(factors[0]),
+        difference: F::unpack(factors[1]),
+        product: F::unpack(factors[2]),
+    }
+}
+
+/// Returns `addend` in every lane.
+#[inline(always)]
+pub(crate) fn broadcast_addend<F: Field<Vector: Vector>>(addend: &StoredAddend) -> Addend<F> {
+    let (words, mut factors) = (
+        addend.0.as_flattened().as_chunks().0,
+        [[F::Vector::splat(0); 5]; 3],
+    );
+    unroll!(factor in [0, 1, 2] { unroll!(index in 0..5 {
+        factors[factor][index] = F::Vector::splat(u64::from_le_bytes(words[5 * factor + index]));
+    });});
     Addend {
         sum: F::unpack(factors[0]),
         difference: F::unpack(factors[1]),
@@ -64,29 +81,25 @@ pub(crate) fn load_points<'a, F: Field<Vector: Vector>>(
     }
 }
 
-/// Packed [`Points`], from which single lanes are copied.
-pub(crate) struct PackedPoints<V>([[V; 5]; 4]);
+/// Writes each lane of `points` to `outputs[get_index(lane)]`.
+#[inline(always)]
+pub(crate) fn store_points<F: Field<Vector: Vector>>(
+    Points { x, y, z, t }: &Points<F>,
+    outputs: &mut [StoredPoint],
+    get_index: impl Fn(usize) -> usize,
+) {
+    let (x, y, z, t) = (x.pack(), y.pack(), z.pack(), t.pack());
+    unroll!(index in 0..5 {
+        let words = [x[index], y[index], z[index], t[index]];
+        F::Vector::store_rows(words, #[inline(always)] |lane, row| outputs[get_index(lane)].0[index] = row);
+    });
+}
 
-impl<V: Vector> PackedPoints<V> {
-    #[inline(always)]
-    pub fn new<F: Field<Vector = V>>(Points { x, y, z, t }: &Points<F>) -> Self {
-        Self([x.pack(), y.pack(), z.pack(), t.pack()])
-    }
-
-    #[inline(always)]
-    pub fn copy_lane(&self, lane: usize, output: &mut StoredPoint) {
-        unroll!(index in 0..5 { unroll!(coordinate in [0, 1, 2, 3] {
-            output.0[index].as_chunks_mut().0[coordinate] = self.0[coordinate][index].as_lanes()[lane].to_le_bytes();
-        });});
-    }
-
-    /// Copies all lanes.
-    #[inline(always)]
-    pub fn copy_lanes(&self, outputs: &mut [StoredPoint]) {
-        let [x, y, z, t] = &self.0;
-        unroll!(index in 0..5 {
-            let words = [x[index], y[index], z[index], t[index]];
-            V::store_rows(words, #[inline(always)] |lane, row| outputs[lane].0[index] = row);
-        });
-    }
+#[inline(always)]
+pub(crate) fn split_lanes<F: Field<Vector: Vector>>(
+    points: &Points<F>,
+) -> [StoredPoint; MAX_LANE_COUNT] {
+    let mut lanes = [StoredPoint::default(); MAX_LANE_COUNT];
+    store_points(points, &mut lanes, |lane| lane);
+    lanes
 }

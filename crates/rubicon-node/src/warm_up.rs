@@ -1,4 +1,4 @@
-//! Pays the one-time costs of a process's first burst before it reports ready.
+//! Pays the one-time costs of a process's first burst.
 
 use std::{sync::atomic::Ordering, time::Duration};
 
@@ -12,24 +12,28 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Keeps each hold of a shard's state lock, and each job, to a few milliseconds.
 const ACCOUNTS_PER_JOB: usize = 1 << 14;
 
-/// A collator dials its verifiers, and a verifier fills the key cache.
+/// A collator dials its verifiers, and a verifier allocates the key cache. The process is then ready.
+/// If the cache can hold every account's key, the verifier goes on to fill it at the lowest priority.
 pub(crate) async fn warm_up(runtime: Runtime, node: Node<impl Application>, role: RoleKind) {
+    let (state, handles) = (node.master.get_state(), node.replicas.handles());
+    let shards = (handles.iter()).map(|handle| &state.shards[handle.shard().index()]);
+    let key_count = shards.map(|shard| shard.header.account_count).sum::<u64>() as usize;
+    drop((state, handles));
     if role == RoleKind::Verifier {
-        let (state, handles) = (node.master.get_state(), node.replicas.handles());
-        let shards = (handles.iter()).map(|handle| &state.shards[handle.shard().index()]);
-        let key_count: u64 = shards.map(|shard| shard.header.account_count).sum();
         // A verifier may check signatures long before it is ready.
-        let reserve = move || rubicon_crypto::reserve_key_cache(key_count as usize);
+        let reserve = move || rubicon_crypto::reserve_key_cache(key_count);
         runtime.compute(Priority::Service, reserve).await;
     }
     while !node.is_ready() {
         runtime.sleep(POLL_INTERVAL).await;
     }
-    match role {
-        RoleKind::Collator => dial_verifiers(&node),
-        _ => fill_key_cache(&runtime, &node).await,
+    if role == RoleKind::Collator {
+        dial_verifiers(&node);
     }
     node.is_warming_up.store(false, Ordering::Relaxed);
+    if role == RoleKind::Verifier && key_count <= rubicon_crypto::MAX_CACHED_KEY_COUNT {
+        fill_key_cache(&runtime, &node).await;
+    }
 }
 
 /// An idle shard sends no batch, so its first one would otherwise wait for the handshakes.

@@ -135,7 +135,7 @@ impl<'a> From<&BatchItem<'a>> for SignatureCheck<'a> {
 }
 
 /// Below this length, the fixed cost of a batch exceeds its gain.
-const MIN_BATCH_LENGTH: usize = 5;
+pub(crate) const MIN_BATCH_LENGTH: usize = 5;
 
 /// Whether every signature is valid. An empty batch is valid.
 ///
@@ -171,7 +171,7 @@ pub fn verify_signatures_with_library<'a>(
 }
 
 /// Returns the bytes that a signature of `message` covers.
-fn frame_message(namespace: &[u8], message: &[u8]) -> Vec<u8> {
+pub(crate) fn frame_message(namespace: &[u8], message: &[u8]) -> Vec<u8> {
     [&namespace.len().encode(), namespace, message].concat()
 }
 

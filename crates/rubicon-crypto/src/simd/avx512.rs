@@ -30,12 +30,11 @@ fn call_with_features<T>(body: impl FnOnce() -> T) -> T {
     body()
 }
 
+/// Not `pure`, so that the compiler finishes one multiplication before the next, with fewer spills.
 #[inline]
 #[target_feature(enable = "avx512f")]
 fn hide_register(mut value: __m512i) -> __m512i {
-    unsafe {
-        asm!("/* {} */", inout(zmm_reg) value, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {} */", inout(zmm_reg) value, options(nomem, nostack, preserves_flags)) };
     value
 }
 
@@ -115,6 +114,11 @@ impl Vector for Avx512 {
     #[inline(always)]
     fn as_lanes(&self) -> &[u64] {
         unsafe { transmute::<&__m512i, &[u64; 8]>(&self.0) }
+    }
+
+    #[inline(always)]
+    fn split_limbs(words: &[u64; 4]) -> Self {
+        Self(unsafe { _mm512_cvtepu32_epi64(transmute::<[u64; 4], __m256i>(*words)) })
     }
 
     #[inline(always)]

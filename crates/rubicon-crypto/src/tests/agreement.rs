@@ -6,16 +6,10 @@ use curve25519_dalek::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use sha2::{Digest, Sha512};
 
-use super::{Emulated, list_emulated_kernels, list_kernels};
-use crate::{
-    BatchItem,
-    field::Radix51,
-    point::{CompressedPoints, read_coordinate},
-    root_cache::RootCache,
-    simd::Vector,
-};
+use super::{list_emulated_kernels, list_kernels};
+use crate::{BatchItem, root_cache::RootCache};
 
-const PREFIX: &[u8] = b"prefix";
+pub(super) const PREFIX: &[u8] = b"prefix";
 const MESSAGE: &[u8] = b"message";
 
 fn create_item(public_key: [u8; 32], commitment: [u8; 32], s: Scalar) -> BatchItem<'static> {
@@ -27,12 +21,16 @@ fn create_item(public_key: [u8; 32], commitment: [u8; 32], s: Scalar) -> BatchIt
     }
 }
 
-fn draw_scalar(rng: &mut StdRng) -> Scalar {
+pub(super) fn draw_scalar(rng: &mut StdRng) -> Scalar {
     Scalar::from_bytes_mod_order(rng.random())
 }
 
 /// Signs with `torsion` added to the public key and to the commitment.
-fn sign_message(secret: Scalar, nonce: Scalar, torsion: [EdwardsPoint; 2]) -> BatchItem<'static> {
+pub(super) fn sign_message(
+    secret: Scalar,
+    nonce: Scalar,
+    torsion: [EdwardsPoint; 2],
+) -> BatchItem<'static> {
     let public_key = (EdwardsPoint::mul_base(&secret) + torsion[0]).compress().0;
     let commitment = (EdwardsPoint::mul_base(&nonce) + torsion[1]).compress().0;
     let digest = Sha512::digest([&commitment, &public_key, PREFIX, MESSAGE].concat());
@@ -40,26 +38,33 @@ fn sign_message(secret: Scalar, nonce: Scalar, torsion: [EdwardsPoint; 2]) -> Ba
     create_item(public_key, commitment, nonce + challenge * secret)
 }
 
-fn draw_item(rng: &mut StdRng) -> BatchItem<'static> {
+pub(super) fn draw_item(rng: &mut StdRng) -> BatchItem<'static> {
     let torsion = [EdwardsPoint::identity(); 2];
     sign_message(draw_scalar(rng), draw_scalar(rng), torsion)
 }
 
 /// Asserts that both implementations give `expected`.
 #[track_caller]
-fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
+pub(super) fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
     let verify_item = |item: &BatchItem<'_>| {
         let signature = ed25519_zebra::Signature::from_bytes(&item.signature);
         ed25519_zebra::VerificationKey::try_from(item.public_key)
             .and_then(|key| key.verify(&signature, &[PREFIX, item.message].concat()))
             .is_ok()
     };
-    assert_eq!(items.iter().all(verify_item), expected, "reference");
+    let forgeries = Vec::from_iter((0..items.len()).filter(|&index| !verify_item(&items[index])));
+    assert_eq!(forgeries.is_empty(), expected, "reference");
     // The first use of a cache fills it, and the small one then has mostly other keys' roots.
     for kernel in list_kernels() {
         let [small, large] = [3, 4096].map(RootCache::new);
-        for cache in [None, Some(&small), Some(&small), Some(&large), Some(&large)] {
-            let verdict = (kernel.verify_batch)(PREFIX, items, cache);
+        // Errors that cancel in a group are missed with a probability of 2^-15.
+        let is_exact = |_| kernel.find_forgeries(PREFIX, items) == forgeries;
+        assert!((0..3).any(is_exact), "{} on {forgeries:?}", kernel.name());
+        let hints = kernel.compute_hints(items);
+        let caches = [None, Some(&small), Some(&small), Some(&large), Some(&large)];
+        for (index, cache) in caches.into_iter().enumerate() {
+            let hints = &hints[..hints.len() * (index % 3) / 2];
+            let verdict = (kernel.verify_batch)(PREFIX, items, hints, cache);
             assert_eq!(
                 verdict,
                 expected,
@@ -78,16 +83,12 @@ fn cached_roots_are_found_again_and_wrong_ones_are_replaced() {
     for kernel in list_kernels() {
         let cache = RootCache::new(1 << 16);
         let read_roots = || items.map(|item| cache.guess_root(&item.public_key));
-        assert!((kernel.verify_batch)(PREFIX, &items, Some(&cache)));
+        assert!((kernel.verify_batch)(PREFIX, &items, &[], Some(&cache)));
         let expected = read_roots();
-        cache.store_root(&items[3].public_key, [(1 << 51) - 1; 5]);
-        assert!((kernel.verify_batch)(PREFIX, &items, Some(&cache)));
+        cache.store_root(&items[3].public_key, &[0xff; 32]);
+        assert!((kernel.verify_batch)(PREFIX, &items, &[], Some(&cache)));
         assert_eq!(read_roots(), expected);
-        let keys = CompressedPoints::<Radix51<Emulated<8>>>::new(Emulated::load_rows(|lane| {
-            &items[lane].public_key
-        }));
-        let roots = read_coordinate(Emulated::load_rows(|lane| &expected[lane]));
-        assert_eq!(keys.check_root(&roots).1, u8::MAX);
+        assert!(expected.iter().all(Option::is_some));
     }
 }
 
@@ -101,10 +102,10 @@ fn filling_the_cache_stores_the_same_roots_and_passes_over_invalid_keys() {
     for kernel in list_kernels() {
         let [filled, used] = [1 << 18; 2].map(RootCache::new);
         (kernel.cache_roots)(&keys, &filled);
-        assert!((kernel.verify_batch)(PREFIX, &items, Some(&used)));
+        assert!((kernel.verify_batch)(PREFIX, &items, &[], Some(&used)));
         for BatchItem { public_key, .. } in &items {
             assert_eq!(filled.guess_root(public_key), used.guess_root(public_key));
-            assert_ne!(filled.guess_root(public_key), [0; 32]);
+            assert_ne!(filled.guess_root(public_key), None);
         }
     }
 }
@@ -126,10 +127,12 @@ fn one_forgery_fails_a_batch_of_any_size() {
 #[test]
 fn emulated_kernels_tell_a_valid_batch_from_a_forged_one() {
     let mut rng = StdRng::seed_from_u64(6);
-    let items = [(); 20].map(|()| draw_item(&mut rng));
+    let items = [(); 70].map(|()| draw_item(&mut rng));
     for kernel in list_emulated_kernels() {
-        assert!(kernel.verify_batch(PREFIX, &items));
-        assert!(!kernel.verify_batch(b"other", &items));
+        let hints = kernel.compute_hints(&items);
+        assert!(kernel.verify_batch(PREFIX, &items, &hints));
+        assert!(!kernel.verify_batch(b"other", &items, &hints));
+        assert_eq!(kernel.find_forgeries(b"other", &items[..2]), [0, 1]);
     }
 }
 
@@ -146,6 +149,60 @@ fn messages_of_unequal_lengths_pass() {
         }
     };
     assert_verdict(&(0..bytes.len()).map(create_item).collect::<Vec<_>>(), true);
+}
+
+/// With the prefix, these inputs end before, in and after the last 16 bytes of a block.
+#[test]
+fn messages_of_equal_lengths_pass_whether_or_not_a_block_is_only_padding() {
+    let key = ed25519_zebra::SigningKey::from([1; 32]);
+    let bytes: Vec<u8> = (0..=255).collect();
+    let lengths = [41, 42, 45, 57, 58, 59, 45, 170, 186, 41];
+    let create_item = |index: usize| {
+        let message = &bytes[index % 8..][..lengths[index / 8]];
+        BatchItem {
+            public_key: ed25519_zebra::VerificationKeyBytes::from(&key).into(),
+            signature: key.sign(&[PREFIX, message].concat()).to_bytes(),
+            message,
+        }
+    };
+    assert_verdict(
+        &Vec::from_iter((0..8 * lengths.len()).map(create_item)),
+        true,
+    );
+}
+
+/// Larger batches select wider windows, up to the widest.
+#[test]
+fn one_forgery_fails_a_large_batch_at_each_position_of_its_weight() {
+    let mut rng = StdRng::seed_from_u64(9);
+    let items = Vec::from_iter((0..12_003).map(|_| draw_item(&mut rng)));
+    for (kernel, length) in list_kernels()
+        .iter()
+        .flat_map(|kernel| [(kernel, 4001), (kernel, 12_003)])
+    {
+        let mut items = items[..length].to_vec();
+        let hints = kernel.compute_hints(&items);
+        assert!(kernel.verify_batch(PREFIX, &items, &hints));
+        for index in length - 4..length {
+            let message = std::mem::replace(&mut items[index].message, b"forged");
+            assert!(!kernel.verify_batch(PREFIX, &items, &hints));
+            items[index].message = message;
+        }
+    }
+}
+
+#[test]
+fn forgeries_are_found_at_any_share() {
+    let mut rng = StdRng::seed_from_u64(10);
+    for share in [0.02, 0.2, 1.0] {
+        let mut items = Vec::from_iter((0..333).map(|_| draw_item(&mut rng)));
+        for item in &mut items {
+            if rng.random_bool(share) {
+                item.signature[rng.random_range(0..64)] ^= 1 << rng.random_range(0..8);
+            }
+        }
+        assert_verdict(&items, false);
+    }
 }
 
 #[test]
@@ -169,6 +226,18 @@ fn errors_of_one_signer_do_not_cancel() {
     for (item, error) in items.iter_mut().zip([Scalar::ONE, -Scalar::ONE]) {
         let s = Scalar::from_bytes_mod_order(*item.signature.last_chunk().unwrap());
         item.signature[32..].copy_from_slice((s + error).as_bytes());
+    }
+    assert_verdict(&items, false);
+}
+
+/// The weights of these two items differ only in their secret part.
+#[test]
+fn errors_at_the_same_position_of_the_weights_do_not_cancel() {
+    let mut rng = StdRng::seed_from_u64(11);
+    let mut items = [(); 5].map(|()| draw_item(&mut rng));
+    for (index, error) in [(0, Scalar::ONE), (4, -Scalar::ONE)] {
+        let s = Scalar::from_bytes_mod_order(*items[index].signature.last_chunk().unwrap());
+        items[index].signature[32..].copy_from_slice((s + error).as_bytes());
     }
     assert_verdict(&items, false);
 }

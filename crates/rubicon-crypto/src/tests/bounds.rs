@@ -1,13 +1,14 @@
 //! Proves that no limb overflows, for any input, by running the kernel's formulas on intervals.
 //!
-//! Decompression starts from arbitrary words. Bounds on a point's coordinates are then widened until
-//! every formula maps them into themselves, so by induction they hold after any number of additions.
+//! Bounds on an `Element` are widened until each of its operations maps them into themselves. By
+//! induction they hold in any formula over that type, which covers decompression and hints. The same
+//! is then done for a point's coordinates, so their bounds hold after any number of additions.
 
 use num_bigint::BigUint;
 
 use crate::{
-    field::{Field, Radix25, Radix51},
-    point::{Addend, CompressedPoints, Points, raise_to_root_exponent, read_coordinate},
+    field::{Element, Field, Radix25, Radix51},
+    point::{Addend, Points},
     simd::{Arithmetic, Multiply32, Multiply52},
 };
 
@@ -93,7 +94,7 @@ impl Arithmetic for Interval {
         }
     }
 
-    /// The only branch on this result is the exit for a point that is not on the curve.
+    /// No formula branches on this result.
     fn find_zero_lanes(self) -> u8 {
         Self::ALL_LANES
     }
@@ -137,31 +138,51 @@ fn compute_union<F: Field<Vector = Interval>>(values: &[F]) -> F {
     union
 }
 
-/// Returns the bounds of a decompressed point or its negation.
-fn decompress_any_point<F: Field<Vector = Interval>>() -> Addend<F> {
-    let compressed = CompressedPoints::<F>::new([Interval::new(0, u64::MAX.into()); 4]);
-    let mut powers = [compressed.compute_base()];
-    raise_to_root_exponent(&mut powers);
-    let cached_root = read_coordinate([Interval::new(0, u64::MAX.into()); 4]);
-    let root = compute_union(&[compressed.compute_root(&powers[0]), cached_root]);
-    root.to_canonical_digits();
-    let point = compressed.decompress(&root).unwrap();
-    point.pack();
-    let sum = compute_union(&[point.addend.sum, point.addend.difference]);
-    let product = compute_union(&[point.addend.product, point.negated_product]);
-    Addend {
-        sum,
-        difference: sum,
-        product,
+/// Widens `bounds` until they contain everything that `list_results` makes of them.
+fn find_fixed_point<F: Field<Vector = Interval>>(
+    mut bounds: F,
+    list_results: impl Fn(F) -> Vec<F>,
+) -> F {
+    for _ in 0..100 {
+        let widened = compute_union(&[bounds, compute_union(&list_results(bounds))]);
+        if widened.as_limbs() == bounds.as_limbs() {
+            return bounds;
+        }
+        bounds = widened;
     }
+    panic!("the bounds do not converge");
+}
+
+/// Returns bounds that hold for every [`Element`].
+fn find_element_bounds<F: Field<Vector = Interval>>() -> F {
+    // This includes every constant.
+    let input = Element::<F>::from_words([Interval::new(0, u64::MAX.into()); 4]);
+    find_fixed_point(*input.as_factor(), |bounds| {
+        let value = Element::from_bounds(bounds);
+        value.find_equal_lanes(&value);
+        bounds.to_canonical_digits();
+        bounds.pack();
+        let results = [
+            value.add(&value),
+            value.subtract(&value),
+            value.multiply(&value),
+            value.square(),
+        ];
+        Vec::from_iter(results.iter().map(|result| *result.as_factor()))
+    })
 }
 
 /// Returns bounds that hold for each coordinate of any sum of points.
 fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
-    let addend = decompress_any_point::<F>();
+    // Each factor of a decompressed point is an `Element`.
+    let factor = find_element_bounds::<F>();
+    let addend = Addend {
+        sum: factor,
+        difference: factor,
+        product: factor,
+    };
     let merge_coordinates = |Points { x, y, z, t }| compute_union::<F>(&[x, y, z, t]);
-    let mut bounds = merge_coordinates(Points::create_identity());
-    for _ in 0..100 {
+    find_fixed_point(merge_coordinates(Points::create_identity()), |bounds| {
         let points = Points {
             x: bounds,
             y: bounds,
@@ -169,16 +190,14 @@ fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
             t: bounds,
         };
         bounds.pack();
-        points.is_identity();
-        let [mixed, full] =
-            [points.add_affine(&addend), points.add(&points)].map(merge_coordinates);
-        let widened = compute_union(&[bounds, mixed, full]);
-        if widened.as_limbs() == bounds.as_limbs() {
-            return bounds;
-        }
-        bounds = widened;
-    }
-    panic!("the bounds do not converge");
+        points.find_small_order_lanes();
+        let results = [
+            points.add_affine(&addend, 0),
+            points.add(&points),
+            points.multiply_by_power_of_two(1),
+        ];
+        results.map(merge_coordinates).to_vec()
+    })
 }
 
 /// `to_canonical_digits` subtracts p at most once.

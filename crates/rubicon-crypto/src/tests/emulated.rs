@@ -118,6 +118,12 @@ impl<const N: usize> Vector for Emulated<N> {
         &self.0
     }
 
+    fn split_limbs(words: &[u64; 4]) -> Self {
+        Self(array::from_fn(|lane| {
+            words[lane * 4 / N] >> (lane * 256 / N % 64) & u64::MAX >> (64 - 256 / N)
+        }))
+    }
+
     fn load_rows<'a>(get_row: impl Fn(usize) -> &'a Row) -> [Self; 4] {
         array::from_fn(|index| {
             Self(array::from_fn(|lane| {

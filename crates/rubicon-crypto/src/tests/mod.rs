@@ -3,6 +3,7 @@
 mod agreement;
 mod bounds;
 mod emulated;
+mod untrusted_roots;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
