@@ -8,4 +8,4 @@ No block or answer is wrong.
 
 **Cause.** The waits add up. Why the second running leader lost its term is not known. No fix was tried.
 
-**Test.** `bare_quorum_resumes_a_chain_without_blocks` is expected to fail. It replays that seed, so any change of the messages can make it pass without a fix.
+**Test.** None. The seed passes since site collectors changed the messages, which proves no fix.

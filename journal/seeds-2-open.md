@@ -8,4 +8,4 @@
 
 **Fix.** Not tried, because it was found after the last change of the code.
 
-**Test.** Expected to fail: `chain_time_is_not_ahead_after_a_power_loss_that_follows_a_clock_correction`.
+**Test.** None. The seed passes since site collectors changed the messages. A script in which every host is 834 ms behind, is corrected and loses power 49 ms later does not show the fault: a saved offset counts only if a running clock agrees.

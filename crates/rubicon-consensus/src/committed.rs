@@ -45,6 +45,8 @@ pub(crate) struct CommittedChain {
     pub subscribers: Subscribers,
     pub store: Option<Store>,
     pub wait_reasons: Mutex<WaitReasons>,
+    /// See [`MasterChain::watch_proposed_height`](crate::MasterChain::watch_proposed_height).
+    pub proposed_height: watch::Sender<u64>,
     blocks: Mutex<Blocks>,
     state_sender: watch::Sender<Arc<MasterState>>,
     is_synced: AtomicBool,
@@ -131,6 +133,7 @@ impl CommittedChain {
             store,
             state_sender: watch::Sender::new(Arc::clone(&blocks.head.state)),
             wait_reasons: Mutex::default(),
+            proposed_height: watch::Sender::new(0),
             blocks: Mutex::new(blocks),
             is_synced: AtomicBool::new(false),
             is_clock_set: AtomicBool::new(false),

@@ -125,6 +125,12 @@ impl MasterChain {
         self.chain.watch_state()
     }
 
+    /// Watches the highest height for which this collator has held a leader's proposal that extends its
+    /// final blocks. The proposal is not verified, and another block may become final at that height.
+    pub fn watch_proposed_height(&self) -> watch::Receiver<u64> {
+        self.chain.proposed_height.subscribe()
+    }
+
     /// Returns the latest final state.
     pub fn get_state(&self) -> Arc<MasterState> {
         self.chain.get_head().state
@@ -259,7 +265,7 @@ impl MasterChain {
             .send_event(Event::CertificateSubmitted(Box::new(certified)));
     }
 
-    /// Sends `readiness` to the leader once.
+    /// Sends `readiness` to the leader, and to each new one within a tick.
     pub fn submit_readiness(&self, readiness: Readiness) {
         self.mailbox
             .send_event(Event::ReadinessSubmitted(readiness));

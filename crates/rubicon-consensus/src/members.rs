@@ -1,11 +1,14 @@
 //! The processes of one epoch, and the verifiers of their signatures.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rubicon_master::{
     ConsensusVerifier, FinalityVerifier, MasterBlock, MasterState, TransitionError,
 };
-use rubicon_types::{Epoch, Genesis, NodeId, Role, StartReason, Topology};
+use rubicon_types::{Epoch, Genesis, NodeId, Role, SiteId, StartReason, Topology};
 
 use crate::schedule::Schedule;
 
@@ -42,6 +45,13 @@ pub(crate) struct Members {
     /// The consensus processes that have left with the previous epoch. Their indexes follow the validators'.
     former_nodes: Vec<NodeId>,
     pub roles: BTreeMap<NodeId, Role>,
+    /// The site of each of `validator_nodes`.
+    pub validator_sites: Vec<SiteId>,
+    /// The number of distinct values in `validator_sites`.
+    pub site_count: usize,
+    /// The validator indexes and the collators in the site of the local process.
+    pub site_validators: Vec<u16>,
+    pub site_collator_nodes: Vec<NodeId>,
 }
 
 impl Members {
@@ -80,7 +90,18 @@ impl Members {
             Some(start) => Schedule::for_successor(start.previous_id, validator_count),
             None => Schedule::new(epoch.id, validator_count),
         };
+        let validator_sites =
+            Vec::from_iter(validator_nodes.iter().map(|&id| topology.get_site(id)));
+        let is_in_local_site = |id: &NodeId| topology.get_site(*id) == topology.get_site(local_id);
         Self {
+            site_count: BTreeSet::from_iter(&validator_sites).len(),
+            validator_sites,
+            site_validators: ((0..).zip(&validator_nodes))
+                .filter_map(|(index, id)| is_in_local_site(id).then_some(index))
+                .collect(),
+            site_collator_nodes: (collator_nodes.iter().copied())
+                .filter(is_in_local_site)
+                .collect(),
             local_id,
             is_complete,
             local_validator: (validator_nodes

@@ -23,28 +23,31 @@ pub(crate) struct Vote {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum ConsensusMessage {
-    /// The leader's notarize vote, with the block.
-    Proposal(Vote, Arc<MasterBlock>),
-    /// A vote whose recipient should assemble the certificate and multicast it.
+    /// The leader's notarize vote, the block, and the validators that collect the view's votes too.
+    Proposal(Vote, Arc<MasterBlock>, Vec<u16>),
+    /// A vote whose recipient should assemble the certificate and pass it on.
     CollectedVote(Vote),
     /// A vote that every validator receives.
     BroadcastVote(Vote),
     Certificate(QuorumCertificate),
     /// A proposal without the headers that the recipient has voted for.
-    CompactProposal(Vote, Box<CompactBlock>),
+    CompactProposal(Vote, Box<CompactBlock>, Vec<u16>),
 }
 
-/// From the leader to each collator.
+/// From the leader and the collectors to collators.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum LeaderMessage {
-    Proposal(Arc<MasterBlock>),
-    Finalization(QuorumCertificate),
+    /// A view and its block.
+    Proposal(u64, Arc<MasterBlock>),
+    /// A finalization or a nullification.
+    Certificate(QuorumCertificate),
 }
 
 impl LeaderMessage {
-    /// Decodes `payload` only if it is a [`Self::Finalization`], because a proposal can be large.
-    pub fn decode_finalization(payload: &[u8]) -> Option<QuorumCertificate> {
-        rubicon_types::decode(payload.strip_prefix(&[1])?).ok()
+    /// Decodes only the view of a [`Self::Proposal`], because its block can be large.
+    pub fn decode_proposal_view(payload: &[u8]) -> Option<u64> {
+        let view_bytes = payload.strip_prefix(&[0])?.first_chunk()?;
+        Some(u64::from_le_bytes(*view_bytes))
     }
 }
 
@@ -81,8 +84,8 @@ pub struct Acknowledgement {
 /// Returns the subject of the vote in a payload of `Channel::Consensus`, for monitors and tests.
 pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
     match decode(payload).ok()? {
-        ConsensusMessage::Proposal(vote, _)
-        | ConsensusMessage::CompactProposal(vote, _)
+        ConsensusMessage::Proposal(vote, ..)
+        | ConsensusMessage::CompactProposal(vote, ..)
         | ConsensusMessage::CollectedVote(vote)
         | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
         ConsensusMessage::Certificate(_) => None,
@@ -91,7 +94,7 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
 
 /// Whether a payload of `Channel::Consensus` proposes the last block of an epoch, for tests.
 pub fn is_epoch_end_proposal(payload: &[u8]) -> bool {
-    matches!(decode(payload), Ok(ConsensusMessage::Proposal(_, block)) if block.epoch_end.is_some())
+    matches!(decode(payload), Ok(ConsensusMessage::Proposal(_, block, _)) if block.epoch_end.is_some())
 }
 
 /// Returns the vote in a payload of `Channel::Tick`, for monitors and tests.
@@ -129,7 +132,7 @@ pub(crate) struct PeerReport {
     /// Whether its log accounts for every vote that it has ever cast.
     pub is_log_complete: bool,
     pub is_voting: bool,
-    /// The highest view whose notarization it may have assembled, or given a vote to.
+    /// The highest view whose notarization it may have assembled, or given another validator a vote to.
     pub notarized_view: u64,
     /// The time since the peer's last finalization or start.
     pub stalled_ms: u64,

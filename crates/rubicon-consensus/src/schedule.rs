@@ -8,6 +8,9 @@ use rubicon_types::Hash;
 /// The number of consecutive views under one leader: 6 to 20 s at three to one blocks per tick.
 pub const TERM_LENGTH: u64 = 32;
 
+/// The number of views, from the next term's start, for which a process keeps messages.
+const VIEW_WINDOW: u64 = 32;
+
 /// The first view of the term that contains `view`. Views start at 1.
 pub(crate) fn compute_term_start(view: u64) -> u64 {
     view.saturating_sub(1) / TERM_LENGTH * TERM_LENGTH + 1
@@ -16,6 +19,12 @@ pub(crate) fn compute_term_start(view: u64) -> u64 {
 /// The first view of the term after the one that contains `view`.
 pub(crate) fn compute_next_term_start(view: u64) -> u64 {
     compute_term_start(view).saturating_add(TERM_LENGTH)
+}
+
+/// The lowest view whose messages a process in `view` drops. This bounds what a faulty peer can
+/// make it hold.
+pub(crate) fn compute_window_end(view: u64) -> u64 {
+    compute_next_term_start(view).saturating_add(VIEW_WINDOW)
 }
 
 /// The view that a validator enters with a certificate for `subject`.

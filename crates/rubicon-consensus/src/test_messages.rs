@@ -20,7 +20,7 @@ pub fn encode_vote(
 ) -> Vec<u8> {
     let vote = Vote { subject, signature };
     encode(&match block {
-        Some(block) => ConsensusMessage::Proposal(vote, block),
+        Some(block) => ConsensusMessage::Proposal(vote, block, Vec::new()),
         None => ConsensusMessage::CollectedVote(vote),
     })
 }
@@ -36,6 +36,7 @@ pub fn encode_conflicting_proposal(
             ..
         },
         mut block,
+        _,
     )) = decode(payload)
     else {
         return None;
@@ -72,8 +73,9 @@ pub fn encode_header(header: Header) -> Vec<u8> {
     encode(&TickMessage::Header(Box::new(header)))
 }
 
+/// Encodes a proposal for collators, in the view that equals the height of `block`.
 pub fn encode_leader_proposal(block: Arc<MasterBlock>) -> Vec<u8> {
-    encode(&LeaderMessage::Proposal(block))
+    encode(&LeaderMessage::Proposal(block.height, block))
 }
 
 /// Encodes the query of a validator that knows no view.

@@ -18,8 +18,9 @@ use crate::{
 /// How long after a tick the leader proposes if it has too few shards to tell who is late.
 pub const PROPOSAL_DEADLINE_MS: u64 = 150;
 
-/// How long it waits at most, when most shards are late.
-const MAX_PROPOSAL_DEADLINE_MS: u64 = 400;
+/// How long it waits at most, when most shards are late. A shard block may name the height of this
+/// proposal as its `master_ref`, and is then stored only after it, so the limit prevents a deadlock.
+const MAX_PROPOSAL_DEADLINE_MS: u64 = 650;
 /// Once three quarters of the awaited shards are in, it waits for the rest twice as long as their
 /// arrivals were spread, within these bounds.
 const MIN_STRAGGLER_TIMEOUT_MS: u64 = 20;
@@ -32,6 +33,9 @@ const MIN_BLOCK_INTERVAL_MS: u64 = 20;
 
 /// How long the end of an epoch waits for the statements of the members that it does not need.
 const EPOCH_END_DELAY_MS: u64 = TICK_MS;
+
+/// The latest time after a tick at which it is proposed, to be final before the next tick.
+const MAX_EPOCH_END_OFFSET_MS: u64 = 400;
 
 /// How long it waits at most for a master block that leaves no shard block unfinalized.
 const EPOCH_END_TIMEOUT_MS: u64 = 8 * TICK_MS;
@@ -238,7 +242,11 @@ impl Mempool {
     /// Ask again after each insertion and when that time comes.
     pub fn get_proposal_time_ms(&self, parent: &MasterState, now_ms: u64) -> u64 {
         let latest_ms = now_ms.max(parent.time_ms);
-        let tick_ms = latest_ms - latest_ms % TICK_MS;
+        let mut tick_ms = latest_ms - latest_ms % TICK_MS;
+        // The wait for a tick's first block can outlast that tick.
+        if !has_block_of_tick(parent, tick_ms.saturating_sub(TICK_MS)) {
+            tick_ms = tick_ms.saturating_sub(TICK_MS);
+        }
         let (mut has_headers, mut arrivals_ms) = (false, Vec::new());
         let (mut awaited_count, mut backlogged_count, mut overdue_count) = (0, 0, 0);
         for (shard, entry) in self.shards.iter().zip(&parent.shards) {
@@ -261,7 +269,7 @@ impl Mempool {
         if 4 * backlogged_count > arrivals_ms.len() + awaited_count + backlogged_count {
             awaited_count += std::mem::take(&mut backlogged_count);
         }
-        let scheduled_ms = match (has_headers, parent.time_ms < tick_ms) {
+        let scheduled_ms = match (has_headers, !has_block_of_tick(parent, tick_ms)) {
             // Many blocks of an earlier tick must not also wait for this tick's.
             _ if 4 * overdue_count > self.shards.len() => tick_ms,
             (true, true) if awaited_count == 0 => tick_ms,
@@ -366,7 +374,7 @@ impl Mempool {
         };
         elapsed_ms >= EPOCH_END_TIMEOUT_MS
             || (elapsed_ms >= EPOCH_END_DELAY_MS
-                && now_ms <= tick_ms + MAX_PROPOSAL_DEADLINE_MS
+                && now_ms <= tick_ms + MAX_EPOCH_END_OFFSET_MS
                 && !parent.shards.iter().any(is_awaited))
     }
 
@@ -439,6 +447,14 @@ impl Mempool {
 fn can_become_final(header: &Header, final_height: u64, final_hash: Hash) -> bool {
     header.height > final_height + 1
         || (header.height, header.parent_hash) == (final_height + 1, final_hash)
+}
+
+/// Whether the chain has a block for the tick at `tick_ms`, or a later one. A block that only has the
+/// stragglers of an earlier tick does not count, or each late tick would split the next.
+fn has_block_of_tick(state: &MasterState, tick_ms: u64) -> bool {
+    state.time_ms >= tick_ms + PROPOSAL_DEADLINE_MS
+        || (state.time_ms >= tick_ms
+            && (state.shards.iter()).any(|entry| entry.header.chain_time_ms >= tick_ms))
 }
 
 /// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits

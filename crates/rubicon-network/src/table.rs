@@ -70,7 +70,7 @@ declare_channels! {
     FinalBlock: Validators, Control, Direct, SameEpoch, 8 * MIB, 2_000, 4, 50;
     /// Subscriptions to final master blocks, and requests for them.
     Provider: All, Control, Direct, AnyEpoch, KIB, 30, 2, 50;
-    /// Master proposals and their finalizations, from the leader to collators.
+    /// Master proposals, finalizations and nullifications, to collators.
     Leader: Validators, Control, Relayed, SameEpoch, 8 * MIB, 100, 4, 50;
     /// Tick votes from verifiers, and headers from owners, to the leader.
     Tick: Replicas, Control, Direct, SameEpoch, 64 * KIB, 50, 20, 30;

@@ -395,6 +395,9 @@ impl Driver {
                 }
             }
             Action::EndEpoch(head) => self.last_head = Some(head),
+            Action::PublishProposedHeight(height) => {
+                chain.proposed_height.send_replace(height);
+            }
             Action::MarkSynced => chain.mark_synced(),
             Action::Halt(evidence) => chain.store_evidence(evidence),
             Action::FetchUpdate(request) => {

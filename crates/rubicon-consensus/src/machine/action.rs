@@ -22,7 +22,7 @@ pub(crate) enum Action {
     Send(Channel, Vec<NodeId>, Bytes),
     /// Sends to the recipients through relays, if they are many.
     Multicast(Channel, Vec<NodeId>, Bytes),
-    /// Opens the connection to this process, ahead of its first message.
+    /// Opens the connection to this process, or sends a keepalive on it.
     Connect(NodeId),
     /// The origin has sent what no honest process sends, for the given reason.
     Mute(Channel, NodeId, String),
@@ -35,6 +35,8 @@ pub(crate) enum Action {
     Commit(Head),
     /// The same for the epoch's last block. The machine of the next epoch replaces this one.
     EndEpoch(Head),
+    /// This collator holds a leader's proposal for this height, which extends the head.
+    PublishProposedHeight(u64),
     /// Peers have confirmed that the head has caught up.
     MarkSynced,
     /// Stores and publishes the evidence. No vote or commit follows.

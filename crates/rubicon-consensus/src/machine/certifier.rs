@@ -8,7 +8,12 @@ use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{Epoch, Hash, Header, NodeId, Role, ShardId, decode};
 
-use super::{action::Action, context::Context, event::Event};
+use super::{
+    action::Action,
+    context::Context,
+    event::Event,
+    routing::{Recipients, list_proposers},
+};
 use crate::message::{Acknowledgement, TickMessage};
 
 pub(super) struct Certifier {
@@ -22,8 +27,8 @@ pub(super) struct Certifier {
 struct SubmittedBlock {
     header: Header,
     hash: Hash,
-    /// The leaders that have been sent the header.
-    leaders: Vec<u16>,
+    /// The validators that have been sent the header.
+    recipients: Recipients,
     /// The validators that have acknowledged the block. Only the first vote of each counts.
     voters: BTreeSet<u16>,
     /// The votes that `collector` has not been given, in arrival order.
@@ -92,11 +97,12 @@ impl Certifier {
             && block.hash == hash
             && block.collector.is_none()
         {
-            return block.leaders.clear();
+            block.recipients = Recipients::default();
+            return;
         }
         let mut block = SubmittedBlock {
             hash,
-            leaders: Vec::new(),
+            recipients: Recipients::default(),
             voters: BTreeSet::new(),
             pending_votes: Vec::new(),
             collector: Some(Box::new(VoteCollector::new(&self.committees, &header))),
@@ -163,12 +169,12 @@ impl Certifier {
 
     pub fn make_decisions(&mut self, context: &mut Context) {
         self.retire_blocks(context);
-        let leaders = context.list_leaders();
+        let proposers = list_proposers(context);
         for (&shard, block) in &mut self.blocks {
-            if leaders.iter().any(|leader| !block.leaders.contains(leader)) {
+            let recipients = block.recipients.take_new(&proposers);
+            if !recipients.is_empty() {
                 let message = TickMessage::Header(Box::new(block.header.clone()));
-                context.send(&leaders, Channel::Tick, &message);
-                block.leaders.clone_from(&leaders);
+                context.send(&recipients, Channel::Tick, &message);
             }
             let quorum = compute_quorum(self.committees.get_members(shard).len());
             block.collect_votes(context, quorum);

@@ -16,13 +16,7 @@ use super::{
     action::Action,
     event::{Event, Now},
 };
-use crate::{head::Head, members::Members, schedule::compute_next_term_start};
-
-/// In this many last views of a term, the next leader also gets the tick votes and headers.
-const HANDOVER_VIEW_COUNT: u64 = 2;
-
-/// The number of upcoming leaders to which a collator stays connected.
-const CONNECTED_LEADER_COUNT: u64 = 6;
+use crate::{head::Head, members::Members};
 
 pub(super) struct Context {
     pub members: Arc<Members>,
@@ -32,6 +26,10 @@ pub(super) struct Context {
     pub is_clock_set: bool,
     pub is_log_complete: bool,
     pub unreachable_validators: BTreeSet<u16>,
+    /// The upcoming leaders that failed their last probe. Only validators probe.
+    pub suspects: BTreeSet<u16>,
+    /// The view that the last notarization or nullification has begun.
+    pub entered_view: u64,
     /// The allowance for measured network and CPU delay that extends a validator's timeouts.
     pub slack_ms: u64,
     /// The number of jobs that can run in parallel.
@@ -57,6 +55,8 @@ impl Context {
             is_clock_set: false,
             is_log_complete: false,
             unreachable_validators: BTreeSet::new(),
+            suspects: BTreeSet::new(),
+            entered_view: 0,
             slack_ms: 0,
             thread_count,
             actions: VecDeque::new(),
@@ -88,34 +88,20 @@ impl Context {
         !self.unreachable_validators.contains(&validator)
     }
 
-    /// The leader of the view after the head's.
+    /// Whether `validator` is probably unable to lead or to collect votes.
+    pub fn is_suspected(&self, validator: u16) -> bool {
+        !self.members.is_local(validator)
+            && (!self.is_reachable(validator) || self.suspects.contains(&validator))
+    }
+
+    /// The highest view that a verified certificate shows to be entered.
+    pub fn get_view(&self) -> u64 {
+        self.entered_view.max(self.head.view + 1)
+    }
+
+    /// The leader of [`Self::get_view`].
     pub fn get_leader(&self) -> u16 {
-        self.members.schedule.get_leader(self.head.view + 1)
-    }
-
-    /// The leader and, if it is unreachable or its term is about to end, its probable successor.
-    /// Sending to both opens the successor's connections and fills its mempool ahead of need.
-    pub fn list_leaders(&self) -> Vec<u16> {
-        let (mut leaders, view) = (vec![self.get_leader()], self.head.view + 1);
-        if !self.is_reachable(leaders[0])
-            || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
-        {
-            let mut successors = self.members.schedule.list_next_leaders(view);
-            leaders.extend(successors.find(|&validator| self.is_reachable(validator)));
-            leaders.dedup();
-        }
-        leaders
-    }
-
-    /// Connects a collator to one of the upcoming leaders, in turn. A leader that follows a failed one
-    /// then has its connections. Those of the validators are opened by their probes.
-    pub fn connect_upcoming_leader(&mut self) {
-        let members = &self.members;
-        let index = self.get_height() % CONNECTED_LEADER_COUNT;
-        let leader = (members.schedule.list_next_leaders(self.head.view + 1)).nth(index as usize);
-        if let Some(leader) = leader.filter(|_| members.is_collator()) {
-            self.push_action(Action::Connect(self.members.get_node(leader)));
-        }
+        self.members.schedule.get_leader(self.get_view())
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.
@@ -155,6 +141,9 @@ impl Context {
     }
 
     pub fn send(&mut self, validators: &[u16], channel: Channel, message: &impl BorshSerialize) {
+        if validators.is_empty() {
+            return;
+        }
         let recipients = validators.iter().map(|&index| self.members.get_node(index));
         let action = Action::Send(channel, recipients.collect(), encode(message).into());
         self.push_action(action);

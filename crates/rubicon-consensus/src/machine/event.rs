@@ -44,6 +44,8 @@ pub(crate) enum Event {
     EvidenceChecked(Option<Box<ForkEvidence>>),
     /// A block that the origin pushed on the channel, if its proof is valid.
     PushedBlockChecked(Channel, NodeId, Option<Box<VerifiedBlock>>),
+    /// The nullification that the origin sent to this collator, if it is valid.
+    NullificationChecked(NodeId, Option<VoteSubject>),
     /// A caller needs to know whether the head is as new as that of this validator index.
     UpdateRequested(CallId, u16),
     /// `None` if the request has failed.

@@ -123,7 +123,6 @@ impl FinalChain {
                 true => Action::EndEpoch(context.head.clone()),
                 false => Action::Commit(context.head.clone()),
             });
-            context.connect_upcoming_leader();
         }
     }
 }

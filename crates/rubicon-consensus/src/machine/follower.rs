@@ -1,10 +1,11 @@
 //! The final blocks that are pushed to a process that does not run consensus.
 //!
 //! Its provider sends each block with its proof. A collator also gets each proposal from the leader,
-//! and later only its finalization, which arrives a hop before the provider's copy of both.
+//! and later only its finalization, which arrives a hop before the provider's copy of both. Nullifications
+//! tell it where to send its headers.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
@@ -14,26 +15,32 @@ use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MonotonicMs, NodeId, TICK_MS, decode};
 
 use super::{
+    action::Action,
     catch_up::request_update,
     context::Context,
     event::{Event, UpdatePurpose, VerifiedBlock},
     final_chain::{FinalChain, verify_block},
     subscription::{Subscription, UPDATE_TIMEOUT_MS},
 };
-use crate::message::LeaderMessage;
+use crate::{
+    message::LeaderMessage,
+    schedule::{compute_entered_view, compute_window_end},
+};
 
 /// A leader is rarely more than two proposals ahead of its finalizations.
 const MAX_HELD_PROPOSALS: usize = 4;
 
 pub(super) struct Follower {
     pub subscription: Subscription,
-    /// The leader's last proposals with their hashes, newest first.
-    proposals: VecDeque<(Hash, Arc<MasterBlock>)>,
-    /// The channels with a block in a job.
+    /// The leaders' proposals with their hashes, by view.
+    proposals: BTreeMap<u64, (Hash, Arc<MasterBlock>)>,
+    /// The last published value.
+    proposed_height: u64,
+    /// The channels with a message in a job.
     verifying_channels: BTreeSet<Channel>,
     /// Until then, or until the update that fills a gap has ended, the provider's later blocks wait.
     gap_deadline_ms: Option<MonotonicMs>,
-    /// Until then, the finalizations of unexpected leaders cause no request.
+    /// Until then, the finalizations of unknown blocks cause no request.
     next_poll_ms: MonotonicMs,
 }
 
@@ -41,7 +48,8 @@ impl Follower {
     pub fn new(context: &Context) -> Self {
         Self {
             subscription: Subscription::new(context),
-            proposals: VecDeque::new(),
+            proposals: BTreeMap::new(),
+            proposed_height: 0,
             verifying_channels: BTreeSet::new(),
             gap_deadline_ms: None,
             next_poll_ms: MonotonicMs::ZERO,
@@ -71,35 +79,99 @@ impl Follower {
         let Some(sender) = context.members.find_validator(origin) else {
             return;
         };
-        if !context.list_leaders().contains(&sender) {
-            return self.handle_unexpected_leader(context, payload);
+        let views = context.head.view + 1..compute_window_end(context.get_view());
+        if LeaderMessage::decode_proposal_view(payload).is_some_and(|view| {
+            !views.contains(&view) || sender != context.members.schedule.get_leader(view)
+        }) {
+            return;
         }
         match decode(payload) {
-            Ok(LeaderMessage::Proposal(block)) => {
-                self.proposals.truncate(MAX_HELD_PROPOSALS - 1);
-                self.proposals.push_front((block.hash(), block));
-            }
-            Ok(LeaderMessage::Finalization(finalization)) => {
-                if let Some(block) = self.attach_finalization(finalization)
-                    && block.block.height > context.get_height()
-                {
-                    self.start_verification(context, Channel::Leader, origin, Arc::new(block));
+            Ok(LeaderMessage::Proposal(view, block)) => self.insert_proposal(context, view, block),
+            Ok(LeaderMessage::Certificate(certificate)) => match certificate.subject {
+                VoteSubject::Finalize(proposal) if proposal.view > context.head.view => {
+                    self.handle_finalization(context, origin, proposal.block_hash, certificate);
                 }
-            }
+                subject @ VoteSubject::Nullify(_)
+                    if compute_entered_view(&subject) > context.get_view() =>
+                {
+                    self.verifying_channels.insert(Channel::Leader);
+                    let verifier = context.members.verifier.clone();
+                    context.start_job(Priority::Consensus, move || {
+                        let is_valid = verifier.verify_certificate(&certificate);
+                        Event::NullificationChecked(origin, is_valid.then_some(subject))
+                    });
+                }
+                _ => {}
+            },
             Err(error) => context.mute(Channel::Leader, origin, error),
         }
     }
 
-    /// The head may be too old to name the leader. The finalization is not verified, so it only causes
-    /// one poll per tick, of any validator.
-    fn handle_unexpected_leader(&mut self, context: &mut Context, payload: &[u8]) {
-        if context.now.monotonic_ms >= self.next_poll_ms
-            && LeaderMessage::decode_finalization(payload)
-                .is_some_and(|finalization| finalization.subject.view() > context.head.view)
+    /// Beyond [`MAX_HELD_PROPOSALS`], drops the one that is furthest from the current view.
+    fn insert_proposal(&mut self, context: &Context, view: u64, block: Arc<MasterBlock>) {
+        self.proposals.insert(view, (block.hash(), block));
+        let views = self.proposals.keys().copied();
+        if self.proposals.len() > MAX_HELD_PROPOSALS
+            && let Some(view) = views.max_by_key(|view| view.abs_diff(context.get_view()))
         {
+            self.proposals.remove(&view);
+        }
+    }
+
+    /// The height of the last proposal that extends the head. Each must be of a view that has begun,
+    /// or follow its parent's, so the leader of a later term cannot raise the result.
+    fn find_proposed_height(&self, context: &Context) -> Option<u64> {
+        let state = &context.head.state;
+        let mut tips = vec![(context.head.view, state.height, state.block_hash)];
+        for (&view, (hash, block)) in &self.proposals {
+            let is_parent = |&(parent_view, height, parent_hash): &(u64, u64, Hash)| {
+                (block.height, block.parent_hash) == (height + 1, parent_hash)
+                    && view <= context.get_view().max(parent_view + 1)
+            };
+            if tips.iter().any(is_parent) {
+                tips.push((view, block.height, *hash));
+            }
+        }
+        tips[1..].iter().map(|&(_, height, _)| height).max()
+    }
+
+    /// Verifies `finalization` together with its proposal. Without that, the head may be too old to name
+    /// the leader. The finalization is then not verified, so it only causes one poll per tick.
+    fn handle_finalization(
+        &mut self,
+        context: &mut Context,
+        origin: NodeId,
+        block_hash: Hash,
+        finalization: QuorumCertificate,
+    ) {
+        let mut proposals = self.proposals.values();
+        if let Some((_, block)) = proposals.find(|(hash, _)| *hash == block_hash) {
+            let finality = Finality {
+                descendants: Vec::new(),
+                finalization,
+            };
+            let block = FinalMasterBlock {
+                block: MasterBlock::clone(block),
+                proof: finality.encode(),
+            };
+            self.start_verification(context, Channel::Leader, origin, Arc::new(block));
+        } else if context.now.monotonic_ms >= self.next_poll_ms {
             self.next_poll_ms = context.now.monotonic_ms + TICK_MS;
             let peer = context.select_peer(None);
             request_update(context, peer, UpdatePurpose::Comparison);
+        }
+    }
+
+    pub fn handle_checked_nullification(
+        &mut self,
+        context: &mut Context,
+        origin: NodeId,
+        subject: Option<VoteSubject>,
+    ) {
+        self.verifying_channels.remove(&Channel::Leader);
+        match subject {
+            Some(subject) => context.entered_view = compute_entered_view(&subject),
+            None => context.mute(Channel::Leader, origin, "invalid nullification"),
         }
     }
 
@@ -134,6 +206,13 @@ impl Follower {
     pub fn make_decisions(&mut self, context: &mut Context, chain: &mut FinalChain) {
         (self.gap_deadline_ms).take_if(|deadline_ms| context.poll_deadline(*deadline_ms));
         self.subscription.make_decisions(context, chain);
+        self.proposals.retain(|&view, _| view > context.head.view);
+        if let Some(height) = self.find_proposed_height(context)
+            && height > self.proposed_height
+        {
+            self.proposed_height = height;
+            context.push_action(Action::PublishProposedHeight(height));
+        }
     }
 
     fn start_verification(
@@ -152,21 +231,5 @@ impl Follower {
                 verify_block(&verifier, block).map(Box::new),
             )
         });
-    }
-
-    /// Removes the proposal that the unverified `finalization` names, and returns the two together.
-    fn attach_finalization(&mut self, finalization: QuorumCertificate) -> Option<FinalMasterBlock> {
-        let VoteSubject::Finalize(proposal) = finalization.subject else {
-            return None;
-        };
-        let index = (self.proposals.iter()).position(|(hash, _)| *hash == proposal.block_hash)?;
-        let finality = Finality {
-            descendants: Vec::new(),
-            finalization,
-        };
-        Some(FinalMasterBlock {
-            block: Arc::unwrap_or_clone(self.proposals.remove(index)?.1),
-            proof: finality.encode(),
-        })
     }
 }

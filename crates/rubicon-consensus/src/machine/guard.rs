@@ -81,10 +81,12 @@ impl VoteGuard {
     }
 
     /// The highest view in which this validator may have sent a notarize vote to a collector other
-    /// than its current run.
-    pub fn find_last_notarized_view(&self, is_leader: impl Fn(u64) -> bool) -> u64 {
+    /// than its current run. A leader's proposal is such a vote, unless it is the view's only collector.
+    pub fn find_last_notarized_view(&self, is_only_collector: impl Fn(u64) -> bool) -> u64 {
         (self.votes.iter())
-            .filter(|vote| matches!(vote, VoteSubject::Notarize(_)) && !is_leader(vote.view()))
+            .filter(|vote| {
+                matches!(vote, VoteSubject::Notarize(_)) && !is_only_collector(vote.view())
+            })
             .map(VoteSubject::view)
             .fold(self.floors.notarize_view, u64::max)
     }

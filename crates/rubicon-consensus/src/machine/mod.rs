@@ -6,6 +6,7 @@
 //! | `catch_up` | What a peer's update proves |
 //! | `fork` | When the evidence of a fork is sent |
 //! | `follower`, `subscription` | Which pushed blocks a follower takes, and from which provider |
+//! | `routing`, `keepalive` | Which validators get the votes and headers, and which connections stay open |
 //! | `voter` | When a verifier sends tick votes and acknowledgements |
 //! | `certifier` | Where a collator sends its headers, and when it has a certificate |
 //! | `submitter` | When a certificate goes to the leader, and when to all validators |
@@ -21,9 +22,11 @@ mod final_chain;
 mod follower;
 mod fork;
 mod guard;
+mod keepalive;
 #[cfg(test)]
 mod model;
 mod rejoin;
+mod routing;
 mod submitter;
 mod subscription;
 #[cfg(test)]
@@ -37,7 +40,7 @@ use bytes::Bytes;
 use rubicon_network::Channel;
 use rubicon_types::{MonotonicMs, NodeId, Role};
 
-use crate::{head::Head, members::Members, message::Submission};
+use crate::{head::Head, members::Members};
 pub(crate) use action::{Action, ConsensusAction, JournalRecord, Reply};
 use catch_up::UpdateOutcome;
 use certifier::Certifier;
@@ -50,6 +53,7 @@ pub(crate) use final_chain::verify_block;
 use follower::Follower;
 use fork::ForkExchange;
 pub(crate) use guard::VoteFloors;
+use keepalive::Keepalive;
 pub(crate) use rejoin::{MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, VotingStatus};
 use submitter::Submitter;
 use validator::Validator;
@@ -81,6 +85,7 @@ struct Roles {
     voter: Option<Voter>,
     certifier: Option<Certifier>,
     submitter: Submitter,
+    keepalive: Option<Keepalive>,
 }
 
 impl MasterMachine {
@@ -101,6 +106,8 @@ impl MasterMachine {
                 certifier: members
                     .is_collator()
                     .then(|| Certifier::new(&members.epoch)),
+                keepalive: (members.is_collator() || members.local_validator.is_some())
+                    .then(Keepalive::default),
                 ..Roles::default()
             },
             has_new_events: true,
@@ -147,6 +154,11 @@ impl MasterMachine {
             Event::PushedBlockChecked(channel, origin, block) => {
                 if let Some(follower) = &mut roles.follower {
                     follower.handle_checked_block(context, chain, (channel, origin), block);
+                }
+            }
+            Event::NullificationChecked(origin, subject) => {
+                if let Some(follower) = &mut roles.follower {
+                    follower.handle_checked_nullification(context, origin, subject);
                 }
             }
             Event::UpdateRequested(call, provider) => {
@@ -206,8 +218,9 @@ impl MasterMachine {
             Event::ReadinessSubmitted(readiness) => {
                 // The leader would mute this process for a statement of the previous epoch.
                 if readiness.is_signed_in(&context.members.epoch) {
-                    let submission = Submission::Readiness(readiness);
-                    context.send(&[context.get_leader()], Channel::Submission, &submission);
+                    roles
+                        .submitter
+                        .insert_readiness(readiness, now.monotonic_ms);
                 }
             }
             Event::ValidatorStarted(start) => {
@@ -338,6 +351,9 @@ impl MasterMachine {
         roles.submitter.make_decisions(context);
         if let Some(follower) = &mut roles.follower {
             follower.make_decisions(context, &mut self.chain);
+        }
+        if let Some(keepalive) = &mut roles.keepalive {
+            keepalive.make_decisions(context);
         }
     }
 }

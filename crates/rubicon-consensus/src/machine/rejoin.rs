@@ -150,8 +150,9 @@ impl RecoveryQuery {
         self.reports.is_empty() || stalled_count > validator_count - quorum
     }
 
-    /// Whether `view` had no notarization before this run, and so no finalize vote. Only its leader
-    /// assembles one. Otherwise, enough peers must deny a vote to outnumber the other faulty ones.
+    /// Whether `view` had no notarization before this run, and so no finalize vote. Its leader denies
+    /// one only if no other validator can have assembled it. Otherwise, enough peers must deny a vote
+    /// to outnumber the other faulty ones.
     fn excludes_notarization(&self, view: u64, schedule: &Schedule) -> bool {
         let validator_count = schedule.validator_count();
         let max_fault_count = validator_count - compute_quorum(validator_count);

@@ -1,12 +1,17 @@
-//! Delivery of a collator's certificates to the validators, until they are final or superseded.
+//! Delivery of a collator's certificates and readiness statements to the validators, until they are
+//! final or superseded.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
-use rubicon_master::CertifiedHeader;
+use rubicon_master::{CertifiedHeader, Readiness};
 use rubicon_network::Channel;
-use rubicon_types::{MonotonicMs, TICK_MS};
+use rubicon_types::{MonotonicMs, ShardId, TICK_MS};
 
-use super::{context::Context, event::Now};
+use super::{
+    context::Context,
+    event::Now,
+    routing::{Recipients, list_proposers},
+};
 use crate::message::Submission;
 
 /// The oldest certificate is dropped beyond this. A process owns at most a few shards.
@@ -15,6 +20,14 @@ const MAX_PENDING_CERTIFICATES: usize = 256;
 #[derive(Default)]
 pub(super) struct Submitter {
     pending: VecDeque<PendingCertificate>,
+    statements: BTreeMap<ShardId, PendingStatement>,
+}
+
+/// It goes to each new leader for a tick, after which its standby repeats it if that is needed.
+struct PendingStatement {
+    submission: Submission,
+    recipients: Recipients,
+    expires_at_ms: MonotonicMs,
 }
 
 struct PendingCertificate {
@@ -55,7 +68,26 @@ impl Submitter {
         });
     }
 
+    pub fn insert_readiness(&mut self, readiness: Readiness, now_ms: MonotonicMs) {
+        let shard = readiness.shard;
+        let statement = PendingStatement {
+            submission: Submission::Readiness(readiness),
+            recipients: Recipients::default(),
+            expires_at_ms: now_ms + TICK_MS,
+        };
+        self.statements.insert(shard, statement);
+    }
+
     pub fn make_decisions(&mut self, context: &mut Context) {
+        (self.statements).retain(|_, entry| context.now.monotonic_ms < entry.expires_at_ms);
+        for entry in self.statements.values_mut() {
+            let recipients = entry.recipients.take_new(&list_proposers(context));
+            context.send(&recipients, Channel::Submission, &entry.submission);
+        }
+        self.send_certificates(context);
+    }
+
+    fn send_certificates(&mut self, context: &mut Context) {
         let (leader, now_ms) = (context.get_leader(), context.now.monotonic_ms);
         self.pending.retain(|entry| {
             let header = &entry.certified.header;
@@ -84,7 +116,7 @@ impl Submitter {
             context.broadcast(Channel::Submission, &submission);
         }
         for submission in Submission::split_certificates(&redirected) {
-            context.send(&context.list_leaders(), Channel::Submission, &submission);
+            context.send(&list_proposers(context), Channel::Submission, &submission);
         }
     }
 }

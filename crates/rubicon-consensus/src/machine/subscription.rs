@@ -57,7 +57,11 @@ impl Subscription {
             _ => {
                 let [low, high, ..] =
                     Hash::of_value("rubicon/master-provider", &members.local_id).0;
-                u16::from_le_bytes([low, high]) % members.validator_nodes.len() as u16
+                let number = u16::from_le_bytes([low, high]);
+                match usize::from(number).checked_rem(members.site_validators.len()) {
+                    Some(index) => members.site_validators[index],
+                    None => number % members.validator_nodes.len() as u16,
+                }
             }
         };
         Self {

@@ -12,7 +12,12 @@ use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{Epoch, Header, NodeId, Role, ShardId, decode, encode};
 
-use super::{action::Action, context::Context, event::Event};
+use super::{
+    action::Action,
+    context::Context,
+    event::Event,
+    routing::{Recipients, list_proposers},
+};
 use crate::message::{Acknowledgement, StoredBlockReport, TickMessage};
 
 /// How long after its tick a block is acknowledged. Most are final by then and need no signature of
@@ -24,8 +29,8 @@ pub(super) struct Voter {
     validator: u16,
     committees: Committees,
     pub stored_blocks: StoredBlocks,
-    /// The leaders that have been sent the current vote.
-    supplied_leaders: Vec<u16>,
+    /// The validators that have been sent the current vote.
+    recipients: Recipients,
     /// When that vote was first sent, on the chain clock.
     voted_at_ms: u64,
     /// Each shard's last block, until its acknowledgement is due.
@@ -62,7 +67,7 @@ impl Voter {
             validator,
             committees: Committees::new(epoch),
             stored_blocks: StoredBlocks::default(),
-            supplied_leaders: Vec::new(),
+            recipients: Recipients::default(),
             voted_at_ms: 0,
             unacknowledged: BTreeMap::new(),
             is_signing: false,
@@ -131,20 +136,20 @@ impl Voter {
         }
     }
 
-    /// Sends a due vote to the leaders, and the current vote to each new leader.
+    /// Sends a due vote to the proposers, and the current vote to each new one.
     fn send_tick_vote(&mut self, context: &mut Context) {
-        let (leaders, vote_time_ms) = (
-            context.list_leaders(),
+        let (proposers, vote_time_ms) = (
+            list_proposers(context),
             self.stored_blocks.get_vote_time_ms(),
         );
+        let mut recipients = self.recipients.take_new(&proposers);
         if !vote_time_ms.is_some_and(|time_ms| context.poll_deadline(time_ms))
-            && (leaders.iter()).all(|leader| self.supplied_leaders.contains(leader))
+            && recipients.is_empty()
         {
             return;
         }
-        self.supplied_leaders = leaders;
         if vote_time_ms.is_some() {
-            self.voted_at_ms = context.now.chain_ms;
+            (recipients, self.voted_at_ms) = (proposers, context.now.chain_ms);
         }
         let blocks = self.stored_blocks.take_vote(&context.head.state);
         let headers = (blocks.keys()).filter_map(|&shard| self.stored_blocks.get_header(shard));
@@ -155,8 +160,10 @@ impl Voter {
             vote: self.signer.sign_tick_vote(self.validator, blocks),
             voted_at_ms: self.voted_at_ms,
         };
-        context.send(&self.supplied_leaders, Channel::Tick, &message);
-        context.push_action(Action::RecordStep("vote_sent", vec![tick_ms]));
+        context.send(&recipients, Channel::Tick, &message);
+        if vote_time_ms.is_some() {
+            context.push_action(Action::RecordStep("vote_sent", vec![tick_ms]));
+        }
     }
 
     /// Signs in a job, because 64 BLS votes take 10 ms.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rubicon_consensus::{TERM_LENGTH, decode_vote};
+use rubicon_consensus::{TERM_LENGTH, decode_vote, test_messages::encode_vote};
 use rubicon_master::{
     Finality, FinalityError, FinalityVerifier, MasterBlock, Proposal, VoteSubject,
 };
@@ -184,7 +184,6 @@ fn leader_that_omits_a_shard_is_replaced() {
 /// A validator holds a proposal until its head reaches that height.
 #[test]
 fn proposal_above_the_highest_possible_height_is_not_stored() {
-    const PROPOSAL_TAG: u8 = 0;
     const GET_PROPOSAL_TAG: u8 = 2;
     simulate(1, |context| async move {
         let mut cluster = Cluster::start(context, 7).await;
@@ -211,7 +210,7 @@ fn proposal_above_the_highest_possible_height_is_not_stored() {
                 parent_view: view - 1,
                 block_hash,
             });
-            let proposal = encode(&(PROPOSAL_TAG, vote, Signature([0; 64]), block));
+            let proposal = encode_vote(vote, Signature([0; 64]), Some(block.into()));
             network.send(peer, Channel::Consensus, proposal.into());
             cluster.sleep_ms(20).await;
             let request =

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
+use rubicon_consensus::test_messages::encode_vote;
 use rubicon_master::{ConsensusVerifier, Finality, Mempool, Proposal, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_runtime::simulate;
-use rubicon_types::{ConfigChange, NodeId, SignedConfigChange, encode};
+use rubicon_types::{ConfigChange, NodeId, SignedConfigChange};
 
 use crate::cluster::{Cluster, derive_key};
 
 #[test]
 fn validators_vote_for_a_change_only_if_a_quorum_approved_it() {
-    const PROPOSAL_TAG: u8 = 0;
     for (approval_count, is_vote_expected) in [(2, false), (3, true)] {
         simulate(1, |context| async move {
             let mut cluster = Cluster::start(context, 4).await;
@@ -47,7 +47,7 @@ fn validators_vote_for_a_change_only_if_a_quorum_approved_it() {
 
             cluster.crash_node(leader);
             let network = (cluster.fabric).start_node(&cluster.runtime, NodeId(leader as u16));
-            let proposal = encode(&(PROPOSAL_TAG, vote, signature, block));
+            let proposal = encode_vote(vote, signature, Some(Arc::new(block)));
             network.send(NodeId(peer as u16), Channel::Consensus, proposal.into());
             cluster.sleep_ms(200).await;
 

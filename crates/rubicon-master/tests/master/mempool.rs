@@ -51,6 +51,36 @@ fn deadline_follows_a_cluster_whose_shards_are_all_late() {
     );
 }
 
+/// Blocks that name the proposal's own height as their `master_ref` arrive only after it.
+#[test]
+fn leader_waits_at_most_until_650_ms_after_the_tick() {
+    let mut chain = Chain::start(4);
+    for arrival_ms in [160, 300, 440, 580] {
+        assert_eq!(run_tick(&mut chain, &[arrival_ms; 4]), [(arrival_ms, 4)]);
+    }
+    let tick_ms = chain.now_ms;
+    assert_eq!(run_tick(&mut chain, &[]), []);
+    chain.run_until(tick_ms + TICK_MS + 100);
+    assert_eq!(chain.state.time_ms - tick_ms, 650);
+}
+
+#[test]
+fn block_for_a_straggler_of_the_previous_tick_does_not_split_the_next() {
+    let mut chain = Chain::start(4);
+    let straggler = create_next_header(&chain, 3);
+    assert_eq!(run_tick(&mut chain, &[20, 20, 20]), [(40, 3)]);
+    let tick_ms = chain.now_ms;
+    chain.submit_header(straggler);
+    let (block, state) = (chain.mempool).build_block(
+        &chain.genesis.first_epoch().config,
+        &chain.state,
+        tick_ms + 10,
+    );
+    assert_eq!(block.headers.len(), 1);
+    chain.state = state;
+    assert_eq!(run_tick(&mut chain, &[100, 110, 120, 130]), [(130, 4)]);
+}
+
 #[test]
 fn leader_does_not_wait_for_backlogged_shards_once_three_quarters_are_in() {
     let cases = [

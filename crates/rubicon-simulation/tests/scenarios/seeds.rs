@@ -16,3 +16,11 @@ fn seeds_of_earlier_protocol_versions_pass() {
 fn one_seed_run_twice_gives_the_same_report() {
     assert_eq!(run_seed(6), run_seed(6));
 }
+
+/// They showed seeds-1, seeds-2, checks-3 and the floods of known-22. Any change of the messages changes their runs.
+#[test]
+fn seeds_that_once_failed_pass() {
+    for seed in [601_340, 610_071, 610_541, 611_703] {
+        run_seed(seed);
+    }
+}

@@ -4,6 +4,7 @@
 //! the machine calls them, and suffer the faults. The engine may ask them for any vote that the
 //! certificates so far justify. The other validators are *abstract*: they sign whatever completes
 //! a certificate and does not contradict their earlier votes, and may all time out once. No peer remembers a lost vote.
+//! With site collectors, any validator may be the one that assembles a notarization.
 
 mod process;
 mod tests;
@@ -37,6 +38,8 @@ enum Bug {
     NullifiesNotarizedView,
     /// As in version 0.3.0, an empty log counts as complete.
     TrustsEmptyLog,
+    /// As without site collectors, a leader does not report its proposal as a vote.
+    IgnoresCollectors,
     AssumesNullifyVotes,
     CompletesLogEarly,
     IgnoresEnteredView,
@@ -51,6 +54,8 @@ struct ConsensusModel {
     views: &'static [u64],
     /// The faults with their validators, which are the concrete ones. They happen in this order.
     faults: Vec<(u16, Fault)>,
+    /// Whether the proposals name site collectors.
+    has_collectors: bool,
     bug: Option<Bug>,
 }
 
@@ -68,7 +73,8 @@ struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Action {
     Vote(u16, VoteSubject),
-    Certify(VoteSubject, ValidatorSet),
+    /// The last field is the validator that assembles the certificate.
+    Certify(VoteSubject, ValidatorSet, u16),
     Receive(u16, VoteSubject),
     Fail(u16, Fault),
     TimeOut(u64),
@@ -233,6 +239,15 @@ impl ConsensusModel {
             .collect()
     }
 
+    /// The validators that can assemble the certificate for `subject`. Only that of a notarization
+    /// shows in a recovery query, so the leader stands for all others.
+    fn find_assemblers(&self, subject: VoteSubject) -> ValidatorSet {
+        match subject {
+            Notarize(_) if self.has_collectors => ValidatorSet::MAX,
+            _ => 1 << self.schedule.get_leader(subject.view()),
+        }
+    }
+
     /// Whether `vote` is a finalize vote that may be contradicted: two validators have had a fault, which
     /// exceeds the fault model, and two have voted to nullify its view.
     fn is_void(&self, state: &State, vote: VoteSubject) -> bool {
@@ -278,10 +293,13 @@ impl ConsensusModel {
 
     fn create_report(&self, state: &State, peer: u16, is_stalled: bool) -> PeerReport {
         let process = state.processes.get(&peer);
-        let is_leader = |view| self.schedule.get_leader(view) == peer;
+        let is_only_collector = |view| {
+            self.schedule.get_leader(view) == peer
+                && (!self.has_collectors || self.bug == Some(Bug::IgnoresCollectors))
+        };
         let notarized_views = (state.list_abstract_votes(1 << peer))
             .filter_map(|vote| matches!(vote, Notarize(_)).then_some(vote.view()))
-            .chain(process.map(|process| process.find_notarized_view(is_leader)));
+            .chain(process.map(|process| process.find_notarized_view(is_only_collector)));
         PeerReport {
             is_log_complete: process.is_none_or(|process| process.is_log_complete),
             is_voting: process.is_none_or(Process::is_voting),
@@ -318,8 +336,11 @@ impl Model for ConsensusModel {
         for subject in views.flat_map(|&view| state.list_valid_votes(view)) {
             actions.extend((state.processes.keys()).map(|&index| Action::Vote(index, subject)));
             if !state.certificates.contains_key(&subject) {
-                let signer_sets = self.list_signer_sets(state, subject).into_iter();
-                actions.extend(signer_sets.map(|signers| Action::Certify(subject, signers)));
+                for signers in self.list_signer_sets(state, subject) {
+                    let assemblers = list_members(self.find_assemblers(subject));
+                    actions
+                        .extend(assemblers.map(|index| Action::Certify(subject, signers, index)));
+                }
             }
         }
         // Only a validator that knows of another incomplete log uses single nullify votes.
@@ -378,14 +399,13 @@ impl Model for ConsensusModel {
                     });
                 Some(next)
             }
-            Action::Certify(subject, signers) => {
+            Action::Certify(subject, signers, assembler) => {
                 let mut next = state.clone();
                 next.certificates.insert(subject, signers);
-                let leader = next
-                    .processes
-                    .get_mut(&self.schedule.get_leader(subject.view()));
-                if let (Some(leader), Notarize(proposal)) = (leader, subject) {
-                    leader.assembled_view = leader.assembled_view.max(proposal.view);
+                if let (Some(process), Notarize(proposal)) =
+                    (next.processes.get_mut(&assembler), subject)
+                {
+                    process.assembled_view = process.assembled_view.max(proposal.view);
                 }
                 Some(next)
             }

@@ -75,8 +75,8 @@ impl Process {
         self.guard.is_voting()
     }
 
-    pub fn find_notarized_view(&self, is_leader: impl Fn(u64) -> bool) -> u64 {
-        (self.guard.find_last_notarized_view(is_leader)).max(self.assembled_view)
+    pub fn find_notarized_view(&self, is_only_collector: impl Fn(u64) -> bool) -> u64 {
+        (self.guard.find_last_notarized_view(is_only_collector)).max(self.assembled_view)
     }
 
     pub fn sync_log(&mut self) {

@@ -11,30 +11,37 @@ const NEXT_TERM: u64 = TERM_LENGTH + 1;
 /// The views with votes, and the faults. Each fault names its validator by the term that it leads.
 type Configuration = (&'static [u64], &'static [(u64, Fault)]);
 
-fn create_model((views, faults): Configuration, bug: Option<Bug>) -> ConsensusModel {
+fn create_model(
+    (views, faults): Configuration,
+    has_collectors: bool,
+    bug: Option<Bug>,
+) -> ConsensusModel {
     let schedule = Schedule::new(Hash::ZERO, VALIDATOR_COUNT);
     let resolve_fault = |&(term, fault)| (schedule.get_leader(term * TERM_LENGTH + 1), fault);
     ConsensusModel {
         faults: faults.iter().map(resolve_fault).collect(),
         schedule,
         views,
+        has_collectors,
         bug,
     }
 }
 
 fn check_exhaustively(configurations: &[Configuration]) {
-    for &configuration in configurations {
-        let checker = create_model(configuration, None)
+    let cases = (configurations.iter())
+        .flat_map(|&configuration| [(configuration, false), (configuration, true)]);
+    for case @ (configuration, has_collectors) in cases {
+        let checker = create_model(configuration, has_collectors, None)
             .checker()
             .spawn_dfs()
             .join();
-        println!("{configuration:?}: {} states", checker.unique_state_count());
+        println!("{case:?}: {} states", checker.unique_state_count());
         checker.assert_properties();
     }
 }
 
 fn assert_violation(configuration: Configuration, bug: Option<Bug>, property: &'static str) {
-    let checker = create_model(configuration, bug).checker();
+    let checker = create_model(configuration, true, bug).checker();
     let checker = checker.finish_when(HasDiscoveries::AllOf([property].into()));
     let path = checker.spawn_dfs().join().discovery(property);
     let path = path.unwrap_or_else(|| panic!("{bug:?} keeps the property: {property}"));
@@ -48,6 +55,14 @@ fn one_faulty_validator_never_votes_twice() {
         (&[1, 2], &[(0, Restore)]),
         (&[1, NEXT_TERM], &[(1, Wipe)]),
     ]);
+}
+
+/// The leader's fault comes last, so it still runs when the wiped validator asks it.
+#[test]
+fn leader_does_not_deny_the_notarization_of_another_collector() {
+    let configuration: Configuration = (&[1], &[(1, Wipe), (0, Kill)]);
+    assert_violation(configuration, Some(Bug::IgnoresCollectors), NO_DOUBLE_VOTE);
+    check_exhaustively(&[configuration]);
 }
 
 #[test]

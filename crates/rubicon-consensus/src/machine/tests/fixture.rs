@@ -64,8 +64,9 @@ pub fn derive_key(index: u16) -> SecretKey {
     SecretKey::from_seed(&Hash::of(&index.to_le_bytes()).0)
 }
 
-/// Validator `i` is node `i`. The two collators and the extra verifier follow.
-fn create_chain(validator_count: u16) -> (Genesis, Topology) {
+/// Validator `i` is node `i`. The two collators and the extra verifier follow. Node `i` is in site
+/// `i` modulo `site_count`.
+fn create_chain(validator_count: u16, site_count: u16) -> (Genesis, Topology) {
     let create_shard = |shard: u16| ShardAssignment {
         collators: vec![shard % 2, 1 - shard % 2],
         committee: (0..validator_count).collect(),
@@ -96,8 +97,9 @@ fn create_chain(validator_count: u16) -> (Genesis, Topology) {
     let roles = ((0..validator_count).map(|validator| create_verifier(validator, true)))
         .chain([0, 1].map(|index| Role::Collator { index }))
         .chain([create_verifier(0, false)]);
-    let create_entry = |(index, role)| {
-        NodeEntry::new(
+    let create_entry = |(index, role): (u16, _)| NodeEntry {
+        site: Some(format!("site-{}", index % site_count)),
+        ..NodeEntry::new(
             format!("node-{index}"),
             role,
             derive_key(index).public_key(),
@@ -110,7 +112,11 @@ fn create_chain(validator_count: u16) -> (Genesis, Topology) {
 impl Fixture {
     /// Creates a machine at the genesis. A validator has not started.
     pub fn new(process: Process, validator_count: u16) -> Self {
-        let (genesis, topology) = create_chain(validator_count);
+        Self::new_in_sites(process, validator_count, 1)
+    }
+
+    pub fn new_in_sites(process: Process, validator_count: u16, site_count: u16) -> Self {
+        let (genesis, topology) = create_chain(validator_count, site_count);
         let (finality, genesis) = (FinalityVerifier::new(&genesis), Arc::new(genesis));
         let create_members = |node| {
             Members::new(
@@ -150,7 +156,11 @@ impl Fixture {
     }
 
     pub fn start_voting_among(term: u64, validator_count: u16) -> Self {
-        let mut fixture = Self::new(Process::Leader(term), validator_count);
+        Self::start_voting_in_sites(term, validator_count, 1)
+    }
+
+    pub fn start_voting_in_sites(term: u64, validator_count: u16, site_count: u16) -> Self {
+        let mut fixture = Self::new_in_sites(Process::Leader(term), validator_count, site_count);
         fixture.start_validator(Vec::new(), true);
         fixture.complete_query(1, HEALTHY_REPORT, true);
         fixture.actions.clear();
@@ -319,8 +329,8 @@ impl Fixture {
     /// Takes the consensus messages, and returns the votes among them.
     pub fn take_votes(&mut self) -> Vec<(Vec<u16>, VoteSubject)> {
         let select_vote = |(recipients, message)| match message {
-            ConsensusMessage::Proposal(vote, _)
-            | ConsensusMessage::CompactProposal(vote, _)
+            ConsensusMessage::Proposal(vote, ..)
+            | ConsensusMessage::CompactProposal(vote, ..)
             | ConsensusMessage::CollectedVote(vote)
             | ConsensusMessage::BroadcastVote(vote) => Some((recipients, vote.subject)),
             ConsensusMessage::Certificate(_) => None,
@@ -459,12 +469,22 @@ impl Fixture {
 
     /// Delivers `block` from the leader of `view`.
     pub fn receive_proposal(&mut self, view: u64, block: &MasterBlock) -> Proposal {
+        self.receive_proposal_naming(view, block, Vec::new())
+    }
+
+    /// The same with the site `collectors`.
+    pub fn receive_proposal_naming(
+        &mut self,
+        view: u64,
+        block: &MasterBlock,
+        collectors: Vec<u16>,
+    ) -> Proposal {
         let (leader, proposal) = (
             self.members.schedule.get_leader(view),
             create_proposal(view, block),
         );
         let vote = self.sign_vote(leader, VoteSubject::Notarize(proposal));
-        let message = ConsensusMessage::Proposal(vote, Arc::new(block.clone()));
+        let message = ConsensusMessage::Proposal(vote, Arc::new(block.clone()), collectors);
         self.receive_message(Channel::Consensus, leader, &message);
         proposal
     }

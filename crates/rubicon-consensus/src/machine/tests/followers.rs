@@ -245,7 +245,7 @@ fn gap_below_a_pushed_block_is_fetched_before_the_next_one_is_read() {
 }
 
 #[test]
-fn collator_takes_a_block_and_its_finalization_only_from_the_leader() {
+fn collator_takes_a_proposal_only_from_the_leader_and_only_with_a_valid_finalization() {
     for (term, is_forged, expected_height) in [(0, false, 1), (0, true, 0), (1, false, 0)] {
         let mut fixture = Fixture::new(Process::Collator, 4);
         let (origin, mut block) = (fixture.get_term_leader(term), fixture.create_block(1, &[]));
@@ -253,8 +253,8 @@ fn collator_takes_a_block_and_its_finalization_only_from_the_leader() {
             block = forge_proof(block);
         }
         let finalization = Finality::decode(&block.block.proof).unwrap().finalization;
-        let proposal = LeaderMessage::Proposal(Arc::new(block.block.block.clone()));
-        for message in [proposal, LeaderMessage::Finalization(finalization)] {
+        let proposal = LeaderMessage::Proposal(1, Arc::new(block.block.block.clone()));
+        for message in [proposal, LeaderMessage::Certificate(finalization)] {
             fixture.receive_message(Channel::Leader, origin, &message);
         }
         assert_eq!(fixture.get_state().height, expected_height);
@@ -276,8 +276,8 @@ fn collator_that_missed_a_block_requests_it_from_the_leader() {
     let finalization = Finality::decode(&blocks[1].block.proof)
         .unwrap()
         .finalization;
-    let proposal = LeaderMessage::Proposal(Arc::new(blocks[1].block.block.clone()));
-    for message in [proposal, LeaderMessage::Finalization(finalization)] {
+    let proposal = LeaderMessage::Proposal(2, Arc::new(blocks[1].block.block.clone()));
+    for message in [proposal, LeaderMessage::Certificate(finalization)] {
         fixture.receive_message(Channel::Leader, leader, &message);
     }
     let request = fixture.take_update_requests().pop().unwrap();
@@ -406,30 +406,6 @@ fn only_valid_evidence_from_a_peer_halts_the_process() {
 }
 
 #[test]
-fn only_a_collator_connects_to_each_of_the_next_six_leaders_in_turn() {
-    for (process, terms) in [
-        (Process::Collator, &[2, 3, 4, 5, 6, 1][..]),
-        (Process::Verifier, &[]),
-    ] {
-        let mut fixture = Fixture::new(process, 10);
-        let mut peers = Vec::new();
-        for view in 1..=6 {
-            fixture.commit_block(view, &[]);
-            let connected = fixture.take_actions(|action| match action {
-                Action::Connect(peer) => Some(peer.0),
-                _ => None,
-            });
-            assert!(connected.len() <= 1);
-            peers.extend(connected);
-        }
-        assert_eq!(
-            peers,
-            Vec::from_iter(terms.iter().map(|&term| fixture.get_term_leader(term)))
-        );
-    }
-}
-
-#[test]
 fn late_response_extends_the_timeout_of_later_renewals() {
     let mut fixture = start_follower();
     let (start_ms, late_request) = fixture.wait_for_subscription();
@@ -452,8 +428,8 @@ fn collator_that_is_behind_catches_up_from_a_later_leader() {
         fixture.take_update_requests();
         let block = &blocks[1].block;
         for message in [
-            LeaderMessage::Proposal(Arc::new(block.block.clone())),
-            LeaderMessage::Finalization(Finality::decode(&block.proof).unwrap().finalization),
+            LeaderMessage::Proposal(2, Arc::new(block.block.clone())),
+            LeaderMessage::Certificate(Finality::decode(&block.proof).unwrap().finalization),
         ] {
             fixture.receive_message(Channel::Leader, leader, &message);
         }

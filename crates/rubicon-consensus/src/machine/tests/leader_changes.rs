@@ -80,10 +80,11 @@ fn nullifications_in_the_log_do_not_extend_the_timeouts_after_a_restart() {
 }
 
 #[test]
-fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms() {
+fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms_at_any_round_trip() {
     let mut fixture = Fixture::start_voting(3);
     fixture.set_unreachable(&[fixture.get_term_leader(0)]);
-    fixture.answer_probes(&[(fixture.get_term_leader(1), None)]);
+    let [failed_leader, distant_leader] = [1, 2].map(|term| fixture.get_term_leader(term));
+    fixture.answer_probes(&[(failed_leader, None), (distant_leader, Some(200))]);
     assert_eq!(fixture.measure_timeout_ms(1), 30);
     fixture.report_certificate(Nullify(1));
     assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 30);

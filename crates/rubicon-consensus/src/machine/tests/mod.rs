@@ -9,3 +9,4 @@ mod late_blocks;
 mod leader_changes;
 mod one_block;
 mod restarts;
+mod sites;

@@ -34,7 +34,7 @@ impl Fixture {
     }
 
     /// Takes each tick message's recipients, and the number of blocks that it names.
-    fn take_tick_messages(&mut self) -> Vec<(Vec<u16>, usize)> {
+    pub fn take_tick_messages(&mut self) -> Vec<(Vec<u16>, usize)> {
         let count_blocks = |(recipients, message)| match message {
             TickMessage::Vote { vote, .. } => (recipients, vote.blocks.len()),
             TickMessage::Header(_) => (recipients, 1),
@@ -85,7 +85,7 @@ impl Fixture {
         self.receive_tick_messages(headers.iter().map(create_message).collect());
     }
 
-    fn request_proposal(&mut self, view: u64) {
+    pub fn request_proposal(&mut self, view: u64) {
         self.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
             view,
@@ -94,7 +94,7 @@ impl Fixture {
     }
 
     /// Waits for the requested block, and plays the engine's request to notarize it.
-    fn notarize_own_block(&mut self, view: u64) -> Proposal {
+    pub fn notarize_own_block(&mut self, view: u64) -> Proposal {
         let [Reply::Proposal(block_hash)] = self.wait_until(Self::take_replies).1[..] else {
             panic!("the reply is not one block hash");
         };
@@ -109,7 +109,7 @@ impl Fixture {
 
     fn take_proposed_block(&mut self) -> Arc<MasterBlock> {
         match self.take_messages(Channel::Leader).pop() {
-            Some((_, LeaderMessage::Proposal(block))) => block,
+            Some((_, LeaderMessage::Proposal(_, block))) => block,
             _ => panic!("the collators have not been sent a proposal"),
         }
     }
@@ -250,19 +250,19 @@ fn no_block_waits_over_150_ms_for_its_vote() {
 fn votes_and_headers_go_to_the_successor_of_an_unreachable_or_ending_leader_and_to_each_new_one() {
     let mut collator = Fixture::new(Process::Collator, 4);
     collator.handle_event(Event::HeaderSubmitted(Box::new(collator.create_header(0))));
-    let mut verifier = Fixture::new(Process::Leader(1), 4);
+    let mut verifier = Fixture::new(Process::Leader(3), 4);
     verifier.start_voter();
     verifier.store_blocks(&[0]);
     for mut fixture in [collator, verifier] {
         let [first, second, third, fourth] = [0, 1, 2, 3].map(|term| fixture.get_term_leader(term));
         assert_eq!(fixture.take_tick_messages(), [(vec![first], 1)]);
         fixture.set_unreachable(&[first, second]);
-        assert_eq!(fixture.take_tick_messages(), [(vec![first, third], 1)]);
+        assert_eq!(fixture.take_tick_messages(), [(vec![third], 1)]);
         fixture.set_unreachable(&[]);
         fixture.commit_block(TERM_LENGTH - 3, &[]);
         assert_eq!(fixture.take_tick_messages(), []);
         fixture.commit_block(TERM_LENGTH - 2, &[]);
-        assert_eq!(fixture.take_tick_messages(), [(vec![first, second], 1)]);
+        assert_eq!(fixture.take_tick_messages(), [(vec![second], 1)]);
         fixture.commit_block(3 * TERM_LENGTH, &[]);
         assert_eq!(fixture.take_tick_messages(), [(vec![fourth], 1)]);
         fixture.commit_block(4 * TERM_LENGTH, &[0]);
@@ -464,7 +464,7 @@ fn only_the_first_proposal_of_the_leader_with_a_possible_height_reaches_the_engi
     };
     let other_peer = fixture.get_term_leader(2);
     let vote = fixture.sign_vote(other_peer, Notarize(create_proposal(1, &block)));
-    let message = ConsensusMessage::Proposal(vote, Arc::new(block.clone()));
+    let message = ConsensusMessage::Proposal(vote, Arc::new(block.clone()), Vec::new());
     fixture.receive_message(Channel::Consensus, other_peer, &message);
     fixture.receive_proposal(1, &too_high);
     fixture.receive_proposal(2 * TERM_LENGTH + 1, &block);

@@ -281,6 +281,31 @@ fn lost_vote_is_void_once_two_complete_logs_nullify_and_need_an_incomplete_one()
 }
 
 #[test]
+fn leader_denies_a_notarization_only_if_no_other_validator_can_have_assembled_it() {
+    for (site_count, unreachable_count, expected_view) in [(1, 0, 0), (2, 0, 1), (2, 2, 0)] {
+        let mut fixture = Fixture::start_voting_in_sites(0, 4, site_count);
+        let (peers, leader_site) = (fixture.list_peers(), fixture.members.local_id.0 % 2);
+        let mut failed_peers = peers.clone();
+        failed_peers.sort_by_key(|peer| peer % 2 != leader_site);
+        fixture.set_unreachable(&failed_peers[..unreachable_count]);
+        fixture.request_proposal(1);
+        fixture.notarize_own_block(1);
+        let request = PeerRequest::RecoveryQuery {
+            view: 1,
+            finalized_view: 0,
+        };
+        let payload = encode(&(fixture.members.epoch.number(), request));
+        let response =
+            (fixture.machine).answer_request(fixture.get_now(), NodeId(peers[0]), &payload);
+        let response: RecoveryQueryResponse = decode(&response.unwrap()).unwrap();
+        assert_eq!(
+            response.report.notarized_view, expected_view,
+            "{site_count} sites"
+        );
+    }
+}
+
+#[test]
 fn query_of_the_same_epoch_gets_the_certificates_the_starters_votes_and_a_report() {
     let mut fixture = Fixture::start_voting(0);
     let peer = fixture.get_term_leader(1);

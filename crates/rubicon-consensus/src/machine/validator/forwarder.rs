@@ -42,7 +42,7 @@ impl Forwarder {
             .is_some_and(|entry| context.now.monotonic_ms >= entry.since_ms + duration_ms)
     }
 
-    /// Call it after each change of the head, and with the certificates that are new in `mempool`.
+    /// Call it after each change of the head or the leader, and with the certificates that are new in `mempool`.
     pub fn forward_certificates(
         &mut self,
         context: &mut Context,

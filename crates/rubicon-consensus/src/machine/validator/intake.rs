@@ -179,8 +179,11 @@ impl Intake {
 
     /// Drops what the head has made obsolete, forwards the rest to a new leader, and starts a batch.
     pub fn make_decisions(&mut self, context: &mut Context) {
-        if self.pruned_height.replace(context.get_height()) != self.pruned_height {
+        let has_new_head = self.pruned_height.replace(context.get_height()) != self.pruned_height;
+        if has_new_head {
             self.mempool.prune(&context.head.state);
+        }
+        if has_new_head || self.forwarder.leader.0 != context.get_leader() {
             (self.forwarder).forward_certificates(context, &self.mempool, Vec::new());
         }
         if self.batch.job_count == 0 {

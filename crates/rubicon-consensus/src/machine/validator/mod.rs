@@ -128,12 +128,12 @@ impl Validator {
         };
         let voting = &mut self.voting;
         match decode(payload) {
-            Ok(ConsensusMessage::Proposal(vote, block)) => {
-                voting.handle_proposal(context, peer, vote, block)
+            Ok(ConsensusMessage::Proposal(vote, block, collectors)) => {
+                voting.handle_proposal(context, peer, vote, block, collectors)
             }
-            Ok(ConsensusMessage::CompactProposal(vote, block)) => {
+            Ok(ConsensusMessage::CompactProposal(vote, block, collectors)) => {
                 if let Some(block) = stored_blocks.and_then(|stored| block.restore_block(stored)) {
-                    voting.handle_proposal(context, peer, vote, Arc::new(block));
+                    voting.handle_proposal(context, peer, vote, Arc::new(block), collectors);
                 }
             }
             Ok(ConsensusMessage::CollectedVote(vote)) => {

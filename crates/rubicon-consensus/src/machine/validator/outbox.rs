@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rubicon_master::{CompactBlock, MasterBlock, Mempool, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
-use rubicon_types::{MonotonicMs, ShardSet, encode};
+use rubicon_types::{MonotonicMs, NodeId, ShardSet, encode};
 
 use crate::{
     machine::{
@@ -29,11 +29,19 @@ const MAX_SINGLE_CORE_DIRECT_BYTES: usize = 512 << 10;
 
 /// Where a vote goes.
 pub(super) enum Route {
-    /// To everyone, with the block that it proposes.
-    Proposal(Arc<MasterBlock>),
+    /// To everyone, with the block that it proposes and the site collectors.
+    Proposal(Arc<MasterBlock>, Vec<u16>),
     /// To the validators that assemble its certificate.
     Collectors(Vec<u16>),
     Broadcast,
+}
+
+/// The processes to which a validator passes a certificate.
+#[derive(Clone, Copy)]
+pub(super) enum Audience {
+    /// Those of its own site.
+    Site,
+    All,
 }
 
 #[derive(Default)]
@@ -86,7 +94,9 @@ impl Outbox {
             && let Some((_, vote, route)) = self.votes.pop_front()
         {
             match route {
-                Route::Proposal(block) => send_proposal(context, mempool, vote, &block),
+                Route::Proposal(block, collectors) => {
+                    send_proposal(context, mempool, vote, &block, &collectors)
+                }
                 Route::Collectors(collectors) => {
                     let message = ConsensusMessage::CollectedVote(vote);
                     context.send(&collectors, Channel::Consensus, &message);
@@ -99,26 +109,47 @@ impl Outbox {
     }
 }
 
-/// Sends a certificate that this validator has assembled. Collators answer the clients, so they
-/// get a finalization first.
-pub(super) fn send_certificate(context: &mut Context, certificate: &QuorumCertificate) {
-    if let VoteSubject::Finalize(_) = certificate.subject {
-        let payload = encode(&LeaderMessage::Finalization(certificate.clone())).into();
-        let collators = context.members.collator_nodes.clone();
+/// Sends a certificate that this validator has collected. Collators answer the clients, so they
+/// get it first. They have no use for a notarization.
+pub(super) fn send_certificate(
+    context: &mut Context,
+    certificate: &QuorumCertificate,
+    audience: Audience,
+) {
+    let members = Arc::clone(&context.members);
+    if !matches!(certificate.subject, VoteSubject::Notarize(_)) {
+        let payload = encode(&LeaderMessage::Certificate(certificate.clone())).into();
+        let mut collators = members.site_collator_nodes.clone();
+        if let Audience::All = audience {
+            let is_remote = |id: &&NodeId| !members.site_collator_nodes.contains(id);
+            collators.extend(members.collator_nodes.iter().filter(is_remote));
+        }
         context.push_action(Action::Send(Channel::Leader, collators, payload));
     }
-    send_to_validators(context, &ConsensusMessage::Certificate(certificate.clone()));
+    let message = ConsensusMessage::Certificate(certificate.clone());
+    match audience {
+        Audience::Site => context.send(&members.site_validators, Channel::Consensus, &message),
+        Audience::All => drop(send_to_validators(context, &message)),
+    }
 }
 
 /// Sends `block` to the validators, and to the collators ahead of its finalization.
-fn send_proposal(context: &mut Context, mempool: &Mempool, vote: Vote, block: &Arc<MasterBlock>) {
-    if !send_to_validators(
-        context,
-        &ConsensusMessage::Proposal(vote, Arc::clone(block)),
-    ) {
-        send_compact_proposals(context, mempool, vote, block);
+fn send_proposal(
+    context: &mut Context,
+    mempool: &Mempool,
+    vote: Vote,
+    block: &Arc<MasterBlock>,
+    collectors: &[u16],
+) {
+    let message = ConsensusMessage::Proposal(vote, Arc::clone(block), collectors.to_vec());
+    if !send_to_validators(context, &message) {
+        send_compact_proposals(context, mempool, vote, block, collectors);
     }
-    let payload = encode(&LeaderMessage::Proposal(Arc::clone(block))).into();
+    let payload = encode(&LeaderMessage::Proposal(
+        vote.subject.view(),
+        Arc::clone(block),
+    ))
+    .into();
     let collators = context.members.collator_nodes.clone();
     context.push_action(Action::Multicast(Channel::Leader, collators, payload));
     context.record_block_step("proposed", block);
@@ -150,6 +181,7 @@ fn send_compact_proposals(
     mempool: &Mempool,
     vote: Vote,
     block: &MasterBlock,
+    collectors: &[u16],
 ) {
     let mut recipients_by_shards: BTreeMap<u64, Vec<_>> = BTreeMap::new();
     for (validator, &recipient) in (0..).zip(&context.members.validator_nodes) {
@@ -161,7 +193,11 @@ fn send_compact_proposals(
     }
     for (known_shards, recipients) in recipients_by_shards {
         let block = Box::new(CompactBlock::new(block, ShardSet(known_shards)));
-        let payload = Bytes::from(encode(&ConsensusMessage::CompactProposal(vote, block)));
+        let payload = Bytes::from(encode(&ConsensusMessage::CompactProposal(
+            vote,
+            block,
+            collectors.to_vec(),
+        )));
         if can_send_directly(context, &payload) {
             context.push_action(Action::Send(Channel::Consensus, recipients, payload));
         }

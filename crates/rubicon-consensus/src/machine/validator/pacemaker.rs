@@ -191,7 +191,8 @@ impl Pacemaker {
         let deadline_ms = if let Some((_, &proposed_at_ms)) = oldest_proposal {
             proposed_at_ms.max(self.progress_at_ms) + FINALIZATION_TIMEOUT_MS * factor
         } else if is_suspected {
-            self.progress_at_ms + SUSPECT_TIMEOUT_MS
+            // No slower network makes a failed leader propose.
+            return self.progress_at_ms + SUSPECT_TIMEOUT_MS;
         } else if self.nullified_term_count > 0 {
             self.progress_at_ms + FIRST_PROPOSAL_TIMEOUT_MS * factor
         } else {

@@ -23,8 +23,6 @@ const MAX_SLACK_MS: u64 = 3_000;
 /// All times are on the monotonic clock.
 #[derive(Default)]
 pub(super) struct Prober {
-    /// The upcoming leaders that failed their last probe.
-    suspects: BTreeSet<u16>,
     /// The validators that have voted since the last round of probes began. Their results are outdated.
     recent_voters: BTreeSet<u16>,
     is_probing: bool,
@@ -38,19 +36,13 @@ pub(super) struct Prober {
 }
 
 impl Prober {
-    /// Whether `validator` is probably unable to lead or to collect votes.
-    pub fn is_suspected(&self, context: &Context, validator: u16) -> bool {
-        !context.members.is_local(validator)
-            && (!context.is_reachable(validator) || self.suspects.contains(&validator))
-    }
-
     /// Whether a peer that a quorum needs did not answer the last round of probes in time.
     pub fn has_quorum_timed_out(&self) -> bool {
         self.is_timeout_too_short
     }
 
-    pub fn clear_suspicion(&mut self, validator: u16) {
-        self.suspects.remove(&validator);
+    pub fn clear_suspicion(&mut self, context: &mut Context, validator: u16) {
+        context.suspects.remove(&validator);
         self.recent_voters.insert(validator);
     }
 
@@ -73,7 +65,7 @@ impl Prober {
             .filter(|result| result.is_voting != Some(true) && result.leader != current_leader)
             .map(|result| result.leader)
             .filter(|leader| !self.recent_voters.contains(leader));
-        self.suspects = (failed_leaders.chain(self.suspects.take(&current_leader))).collect();
+        context.suspects = (failed_leaders.chain(context.suspects.take(&current_leader))).collect();
 
         context.slack_ms = compute_slack_ms(context.slack_ms, results);
         metrics::gauge!("rubicon_master_timeout_slack_seconds").set(context.slack_ms as f64 / 1e3);
@@ -85,7 +77,7 @@ impl Prober {
             self.recent_voters.clear();
             self.probe_at_ms = context.now.monotonic_ms + PROBE_INTERVAL_MS;
             let members = &context.members;
-            let leaders = (members.schedule.list_next_leaders(context.head.view + 1))
+            let leaders = (members.schedule.list_next_leaders(context.get_view()))
                 .filter(|&leader| !members.is_local(leader))
                 .take(PROBED_LEADER_COUNT)
                 .collect();

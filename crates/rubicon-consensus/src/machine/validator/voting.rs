@@ -10,7 +10,7 @@ use rubicon_network::Channel;
 use rubicon_types::{Hash, SecretKey};
 
 use super::{
-    outbox::{Outbox, Route, send_certificate},
+    outbox::{Audience, Outbox, Route, send_certificate},
     pacemaker::{Conditions, Pacemaker, Routing},
     prober::Prober,
     proposals::Proposals,
@@ -26,14 +26,12 @@ use crate::{
         rejoin::{
             MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, RecoveryQueryOutcome, VotingStatus,
         },
+        routing::{list_nullify_collectors, list_site_collectors, select_site_collectors},
     },
     message::{ConsensusMessage, PeerReport, RecoveryQueryResponse, Vote},
-    schedule::{TERM_LENGTH, compute_entered_view, compute_next_term_start},
+    schedule::{compute_entered_view, compute_window_end},
     waiting::WaitReason,
 };
-
-/// The number of upcoming leaders that collect nullify votes.
-const NULLIFY_COLLECTOR_COUNT: usize = 3;
 
 pub(super) struct Voting {
     key: SecretKey,
@@ -56,6 +54,9 @@ pub(super) struct Voting {
     deferred_votes: BTreeSet<VoteSubject>,
     /// The (view, is nullify) pairs for which voters expect this validator to multicast certificates.
     collected_views: BTreeSet<(u64, bool)>,
+    /// The site collectors that the proposal of each unfinalized view names. Only they and the leader
+    /// get notarize votes, so a leader that names none knows whether its view has a notarization.
+    site_collectors: BTreeMap<u64, Vec<u16>>,
     /// Each peer's latest votes, for its next recovery query.
     peer_votes: BTreeMap<u16, VecDeque<Vote>>,
     /// The finalized view that the head must reach for the chain to be synced.
@@ -80,6 +81,16 @@ fn deliver_certificate(context: &mut Context, certificate: &QuorumCertificate) {
     ));
 }
 
+/// The site collectors of this leader's proposal. There are none while no quorum is reachable, because
+/// a validator that returns without its disk may then need the leader's denial of a notarization.
+fn name_site_collectors(context: &Context, view: u64) -> Vec<u16> {
+    let members = &context.members;
+    match members.validator_nodes.len() - context.unreachable_validators.len() {
+        reachable_count if reachable_count < members.verifier.quorum() => Vec::new(),
+        _ => list_site_collectors(context, view),
+    }
+}
+
 fn has_nullified(peer_votes: &BTreeMap<u16, VecDeque<Vote>>, peer: u16, view: u64) -> bool {
     let mut votes = peer_votes.get(&peer).into_iter().flatten();
     votes.any(|vote| vote.subject == VoteSubject::Nullify(view))
@@ -102,6 +113,7 @@ impl Voting {
             synced_view: 0,
             deferred_votes: BTreeSet::new(),
             collected_views: BTreeSet::new(),
+            site_collectors: BTreeMap::new(),
             peer_votes: BTreeMap::new(),
             sync_target_view: None,
             queried_view: 0,
@@ -176,7 +188,11 @@ impl Voting {
         }
         let is_nullify = matches!(subject, VoteSubject::Nullify(_));
         if self.collected_views.contains(&(view, is_nullify)) {
-            send_certificate(context, &certificate);
+            send_certificate(context, &certificate, Audience::All);
+        } else if (self.list_collectors(context, view).into_iter())
+            .any(|collector| context.members.is_local(collector) && !is_nullify)
+        {
+            send_certificate(context, &certificate, Audience::Site);
         }
         if let VoteSubject::Notarize(_) = subject {
             self.notarizations.insert(view, certificate);
@@ -230,7 +246,7 @@ impl Voting {
                 tracing::info!(view, leader, next_leader, "master term nullified");
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
                 self.resignation.handle_nullification(now_ms);
-                let was_leader_suspected = self.prober.is_suspected(context, leader);
+                let was_leader_suspected = context.is_suspected(leader);
                 (self.pacemaker).handle_nullification(was_leader_suspected, now_ms);
                 // This sync then overlaps the one that the new leader's proposal waits for.
                 if self.has_started_voting {
@@ -239,6 +255,7 @@ impl Voting {
                 }
             }
             self.pacemaker.enter_view(entered_view);
+            context.entered_view = entered_view;
             self.entry_certificate = Some(certificate.clone());
         }
         if let VoteSubject::Finalize(Proposal {
@@ -253,6 +270,7 @@ impl Voting {
             self.notarizations = self.notarizations.split_off(&(view + 1));
             self.notarized_views = self.notarized_views.split_off(&(view + 1));
             self.collected_views = self.collected_views.split_off(&(view + 1, false));
+            self.site_collectors = self.site_collectors.split_off(&(view + 1));
             self.retry_deferred_votes(context);
         }
     }
@@ -301,17 +319,27 @@ impl Voting {
         match (self.guard.check_vote(subject), subject) {
             (Verdict::Allowed, VoteSubject::Notarize(proposal)) if is_proposal => {
                 if let Some(block) = self.proposals.get_block(&proposal.block_hash) {
-                    self.send_vote(context, subject, Route::Proposal(block));
+                    let collectors = (self.site_collectors.entry(view))
+                        .or_insert_with(|| name_site_collectors(context, view));
+                    let route = Route::Proposal(block, collectors.clone());
+                    self.send_vote(context, subject, route);
                 }
             }
             (Verdict::Allowed, _) => {
-                let leader = context.members.schedule.get_leader(view);
-                self.send_vote(context, subject, Route::Collectors(vec![leader]));
+                let collectors = self.list_collectors(context, view);
+                self.send_vote(context, subject, Route::Collectors(collectors));
             }
             (Verdict::Deferred, _) => drop(self.deferred_votes.insert(subject)),
             (Verdict::Refused, _) if is_proposal => self.pacemaker.abandon_view(view),
             (Verdict::Refused, _) => {}
         }
+    }
+
+    /// The recipients of the notarize and finalize votes of `view`.
+    fn list_collectors(&self, context: &Context, view: u64) -> Vec<u16> {
+        let mut collectors = vec![context.members.schedule.get_leader(view)];
+        collectors.extend(self.site_collectors.get(&view).into_iter().flatten());
+        collectors
     }
 
     /// Signs and sends a vote that the guard has allowed.
@@ -370,7 +398,7 @@ impl Voting {
         let view = self.pacemaker.view();
         let leader = context.members.schedule.get_leader(view);
         let conditions = Conditions {
-            is_leader_suspected: self.prober.is_suspected(context, leader),
+            is_leader_suspected: context.is_suspected(leader),
             lacks_quorum: self.get_vote_slack_ms() > 0 && self.lacks_quorum(context, view),
             slack_ms: context.slack_ms,
         };
@@ -385,17 +413,13 @@ impl Voting {
         if routing == Some(Routing::Broadcast) || context.members.is_local(leader) {
             self.send_vote(context, subject, Route::Broadcast);
         }
-        // After a restart, every peer may still be suspected from before it began to vote.
-        let mut collectors = Vec::from_iter(context.members.schedule.list_next_leaders(view));
-        collectors.sort_by_key(|&leader| self.prober.is_suspected(context, leader));
-        collectors.truncate(NULLIFY_COLLECTOR_COUNT);
+        let collectors = list_nullify_collectors(context, view);
         self.send_vote(context, subject, Route::Collectors(collectors));
     }
 
-    /// Whether state is kept for `view`. This bounds what a faulty peer can make a validator hold.
+    /// Whether state is kept for `view`.
     fn is_in_window(&self, view: u64) -> bool {
-        let end_view = compute_next_term_start(self.pacemaker.view()) + TERM_LENGTH;
-        (self.guard.finalized_view() + 1..end_view).contains(&view)
+        (self.guard.finalized_view() + 1..compute_window_end(self.pacemaker.view())).contains(&view)
     }
 
     pub fn handle_proposal(
@@ -404,6 +428,7 @@ impl Voting {
         peer: u16,
         vote: Vote,
         block: Arc<MasterBlock>,
+        collectors: Vec<u16>,
     ) {
         let VoteSubject::Notarize(proposal @ Proposal { view, .. }) = vote.subject else {
             return;
@@ -416,6 +441,8 @@ impl Voting {
             && (self.pacemaker).handle_proposal(view, context.now.monotonic_ms)
         {
             context.record_block_step("proposal_received", &block);
+            let collectors = select_site_collectors(context, view, collectors.into_iter());
+            self.site_collectors.entry(view).or_insert(collectors);
             (self.proposals).insert_unverified(proposal, block, self.pacemaker.view());
             self.handle_vote(context, peer, vote, context.members.is_local(peer));
         }
@@ -428,7 +455,7 @@ impl Voting {
         vote: Vote,
         is_collected: bool,
     ) {
-        self.prober.clear_suspicion(peer);
+        self.prober.clear_suspicion(context, peer);
         let votes = self.peer_votes.entry(peer).or_default();
         let is_repeated = votes.contains(&vote);
         if !is_repeated {
@@ -530,8 +557,11 @@ impl Voting {
         view: u64,
         finalized_view: u64,
     ) -> RecoveryQueryResponse {
-        let voted_view =
-            (self.guard).find_last_notarized_view(|view| context.members.leads_view(view));
+        let is_only_collector = |view| {
+            context.members.leads_view(view)
+                && (self.site_collectors.get(&view)).is_some_and(Vec::is_empty)
+        };
+        let voted_view = self.guard.find_last_notarized_view(is_only_collector);
         let certified_views = self.notarizations.keys().copied();
         RecoveryQueryResponse {
             certificates: self.list_certificates_above(view, finalized_view),

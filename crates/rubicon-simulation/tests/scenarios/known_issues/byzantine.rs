@@ -132,10 +132,3 @@ fn false_batches_of_one_provider_do_not_spoil_a_download() {
 fn wiped_replica_without_a_checkpoint_refuses_retired_keys() {
     crate::retired_keys::send_forged_start(crate::retired_keys::Restart::Wiped);
 }
-
-/// known-22: three Byzantine processes that flood and withhold messages pause blocks for 6.1 s.
-#[test]
-#[should_panic(expected = "no block for")]
-fn blocks_continue_while_members_flood_and_withhold() {
-    rubicon_simulation::run_seed(611_703);
-}

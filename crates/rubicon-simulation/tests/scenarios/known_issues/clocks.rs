@@ -82,10 +82,3 @@ fn three_validators_start_although_one_has_set_its_clock_ahead() {
         });
     }
 }
-
-/// seeds-2: chain time resumes 0.8 s ahead of every clock, so true answers seem to precede their blocks.
-#[test]
-#[should_panic(expected = "before this shard executed its credit")]
-fn chain_time_is_not_ahead_after_a_power_loss_that_follows_a_clock_correction() {
-    rubicon_simulation::run_seed(610_071);
-}

@@ -36,10 +36,3 @@ pub(crate) async fn shard_resumes_within(cluster: &Cluster, timeout_ms: u64) -> 
     })
     .await
 }
-
-/// seeds-1: with exactly a quorum left after many restarts, four terms end before the first master block.
-#[test]
-#[should_panic(expected = "waiting until every shard makes new blocks final")]
-fn bare_quorum_resumes_a_chain_without_blocks() {
-    rubicon_simulation::run_seed(601_340);
-}

@@ -90,10 +90,3 @@ fn recent_block_survives_nearly_full_disks() {
         set_capacity(None);
     });
 }
-
-/// checks-3: after disk damage, a collator calls a settlement proof pruned, and can then read its blocks.
-#[test]
-#[should_panic(expected = "a collator reports as pruned the blocks that it has")]
-fn readable_settlement_proof_is_never_pruned() {
-    rubicon_simulation::run_seed(610_541);
-}
