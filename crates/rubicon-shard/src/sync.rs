@@ -39,6 +39,8 @@ pub(crate) struct Synchronizer {
     /// The next final blocks.
     blocks: VecDeque<FinalBlockId>,
     listed_at_ms: MonotonicMs,
+    /// The shard's final height when `blocks` were last requested, until the local state has reached it.
+    listed_tip_height: Option<u64>,
     outstanding: Option<Request>,
     /// The last request, if it failed.
     failed: Option<Request>,
@@ -54,7 +56,11 @@ pub(crate) fn compute_lag<B>(context: &Context<B>, builder: &Builder) -> u64 {
 
 impl Synchronizer {
     pub fn update_status<B>(&mut self, context: &Context<B>, builder: &Builder) {
-        let max_lag = if self.is_synced {
+        // On a long link, further blocks can always become final while the listed ones are fetched.
+        let has_listed_blocks = (self.listed_tip_height)
+            .take_if(|height| builder.final_height() >= *height)
+            .is_some();
+        let max_lag = if self.is_synced || has_listed_blocks {
             MAX_SYNCED_LAG_BLOCKS
         } else {
             0
@@ -135,6 +141,7 @@ impl Synchronizer {
                 tip.master_height.max(1)
             };
             self.start_request(context, Request::List);
+            self.listed_tip_height = Some(context.get_entry().header.height);
             context.push_action(Action::ListFinalBlocks {
                 final_height: tip.height,
                 master_heights: first_height..=finalized_at,
