@@ -35,6 +35,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Overload](overload.md) | The first controllers; replaced by [One window](one-window.md) |
 | [Execution capacity](execution-capacity.md) | Sharing a process's cores among its shards; replaced by [One window](one-window.md) |
 | [Isolation](isolation.md) | Keeping a hot shard's cost away from other payments |
+| [Stalled dependencies](stalled-dependencies.md) | Each call that can wait on a disk, a name server or an output, and its bound |
 | [Catch-up isolation](catch-up-isolation.md) | Keeping a returning validator's cost away from live blocks |
 | [Channel table](channel-table.md) | Limits for every peer message |
 | [Port limits](port-limits.md) | Memory and connections of the API ports |

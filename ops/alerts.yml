@@ -178,6 +178,16 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Log syncs of {{ $labels.instance }} take {{ $value | humanizeDuration }} at p99"
+      - alert: RubiconNameLookupSlow
+        expr: rate(rubicon_name_lookup_seconds_bucket{le="1.2"}[5m]) < ignoring (le) 0.5 * rate(rubicon_name_lookup_seconds_bucket{le="+Inf"}[5m])
+        labels: {severity: warning}
+        annotations:
+          summary: "Most DNS lookups of {{ $labels.instance }} take over 1.2 s"
+      - alert: RubiconLogLinesDropped
+        expr: increase(rubicon_log_dropped_lines_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} drops log lines, because its standard error is blocked or fails"
       - alert: RubiconDiskGrowing
         expr: predict_linear(rubicon_disk_free_bytes[1h], 24 * 3600) < 0
         for: 1h

@@ -5,6 +5,12 @@ tests:
     input_series:
       - {series: 'rubicon_master_conflicting_votes_total{instance="a"}', values: '1x200'}
       - {series: 'rubicon_proposals_refused_total{instance="a"}', values: '0+2x200'}
+      - {series: 'rubicon_name_lookup_seconds_bucket{instance="a",le="1.2"}', values: '0x200'}
+      - {series: 'rubicon_name_lookup_seconds_bucket{instance="a",le="+Inf"}', values: '0+1x200'}
+      - {series: 'rubicon_name_lookup_seconds_bucket{instance="b",le="1.2"}', values: '0+1x200'}
+      - {series: 'rubicon_name_lookup_seconds_bucket{instance="b",le="+Inf"}', values: '0+1x200'}
+      - {series: 'rubicon_log_dropped_lines_total{instance="a"}', values: '0+1x200'}
+      - {series: 'rubicon_log_dropped_lines_total{instance="b"}', values: '1x200'}
       - {series: 'rubicon_store_damage_total{instance="a"}', values: '1x200'}
       - {series: 'rubicon_master_age_seconds{instance="a"}', values: '11x200'}
       - {series: 'rubicon_shard_block_age_seconds{instance="a",shard="0"}', values: '11x200'}
@@ -236,6 +242,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: a}
             exp_annotations: {summary: "Log syncs of a take 299ms at p99"}
+      - eval_time: 2h
+        alertname: RubiconNameLookupSlow
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "Most DNS lookups of a take over 1.2 s"}
+      - eval_time: 2h
+        alertname: RubiconLogLinesDropped
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: a}
+            exp_annotations: {summary: "a drops log lines, because its standard error is blocked or fails"}
       - eval_time: 2h
         alertname: RubiconDiskGrowing
         exp_alerts:

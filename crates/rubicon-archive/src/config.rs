@@ -11,9 +11,11 @@ use async_trait::async_trait;
 use object_store::{
     ClientOptions, CredentialProvider, ObjectStore, RetryConfig,
     aws::{AmazonS3Builder, AwsCredential},
+    client::{DnsFuture, DnsResolver},
     local::LocalFileSystem,
 };
 use parking_lot::Mutex;
+use rubicon_runtime::name_cache::resolve_host;
 use serde::{Deserialize, Serialize};
 
 use crate::{ArchiveError, Result, s3_listing::ListingCheckConnector};
@@ -22,6 +24,20 @@ use crate::{ArchiveError, Result, s3_listing::ListingCheckConnector};
 const MAX_RETRY_COUNT: usize = 2;
 /// Includes the response's body. Allows for a snapshot of 1 GiB at 4 MiB/s.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(256);
+
+/// The client's own lookups count toward its connect timeout, which one silent name server uses up.
+#[derive(Debug)]
+struct CachingResolver;
+
+impl DnsResolver for CachingResolver {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let host = host.to_owned();
+        Box::pin(async move {
+            let addresses = resolve_host(&host, 0).await?;
+            Ok(addresses.iter().map(|address| address.ip()).collect())
+        })
+    }
+}
 
 /// The `[archive]` table of a configuration file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +107,7 @@ impl S3Config {
         }
         let options = ClientOptions::new()
             .with_allow_http(is_plain_http)
+            .with_dns_resolver(Arc::new(CachingResolver))
             .with_timeout(REQUEST_TIMEOUT);
         // Without a provider, the builder would fall back to the instance metadata service.
         let provider = CredentialFile {

@@ -2,6 +2,8 @@
 
 use std::{sync::OnceLock, time::Duration};
 
+use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
+use rubicon_runtime::name_cache::resolve_host;
 use tonic::{
     Code,
     service::interceptor::InterceptedService,
@@ -78,7 +80,6 @@ impl Server {
         Ok(Self {
             url: url.to_owned(),
             endpoint: endpoint
-                .connect_timeout(CONNECT_TIMEOUT)
                 .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
                 .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
@@ -114,8 +115,15 @@ impl Server {
     /// A new connection, on which each call buffers at most `window_bytes` of unread responses.
     pub fn open_stub_with_window(&self, window_bytes: u32) -> Stub {
         let endpoint = (self.endpoint.clone()).initial_stream_window_size(window_bytes);
+        let resolve_name =
+            |name: Name| async move { resolve_host(name.as_str(), 0).await.map(Vec::into_iter) };
+        let mut connector = HttpConnector::new_with_resolver(tower::service_fn(resolve_name));
+        // The endpoint adds TLS.
+        connector.enforce_http(false);
+        connector.set_nodelay(true);
+        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
         RubiconClient::with_interceptor(
-            MeteredChannel(endpoint.connect_lazy()),
+            MeteredChannel(endpoint.connect_with_connector_lazy(connector)),
             self.credential.clone(),
         )
         .max_decoding_message_size(MAX_RESPONSE_BYTES)

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
 use bytes::Buf;
-use futures::FutureExt;
 use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use rubicon_runtime::name_cache::resolve_host;
 use rubicon_runtime::{Runtime, socket};
 use rubicon_types::Topology;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
@@ -99,15 +101,29 @@ impl Dialer for TcpTransport {
 }
 
 async fn connect_socket(host_and_port: &str) -> io::Result<TcpStream> {
+    let (host, port) = (host_and_port.rsplit_once(':'))
+        .and_then(|(host, port)| Some((host, port.parse().ok()?)))
+        .ok_or_else(|| create_invalid_data_error(format!("{host_and_port:?} is not HOST:PORT")))?;
+    connect_first_address(&resolve_host(host, port).await?).await
+}
+
+/// Starts an attempt when the previous one fails, and at the latest after an equal share of
+/// [`CONNECT_TIMEOUT`], so that silent addresses cannot use up the dial's timeout.
+async fn connect_first_address(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
+    let attempt_interval = CONNECT_TIMEOUT / addresses.len().max(1) as u32;
+    let (mut remaining, mut attempts) = (addresses.iter(), FuturesUnordered::new());
     let mut last_error = io::ErrorKind::AddrNotAvailable.into();
-    for address in tokio::net::lookup_host(host_and_port).await? {
-        match tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await {
-            Ok(Ok(socket)) => return Ok(socket),
-            Ok(Err(error)) => last_error = error,
-            Err(elapsed) => last_error = elapsed.into(),
+    loop {
+        attempts.extend(remaining.next().map(|address| async move {
+            tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await?
+        }));
+        match tokio::time::timeout(attempt_interval, attempts.next()).await {
+            Ok(Some(Ok(socket))) => return Ok(socket),
+            Ok(Some(Err(error))) => last_error = error,
+            Ok(None) => return Err(last_error),
+            Err(_) => {}
         }
     }
-    Err(last_error)
 }
 
 fn configure_socket(socket: &TcpStream) -> io::Result<()> {
@@ -266,6 +282,21 @@ impl RecordWriter for EncryptedHalf<OwnedWriteHalf> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn silent_addresses_do_not_hide_a_later_one() {
+        // The kernel drops each SYN while the listener's queue is full.
+        let silent_listener = socket::bind_listener(([127, 0, 0, 1], 0).into(), 0).unwrap();
+        let silent_address = silent_listener.local_addr().unwrap();
+        let _queued_socket = TcpStream::connect(silent_address).await.unwrap();
+        let listener = bind_listener(([127, 0, 0, 1], 0).into()).unwrap();
+        let mut addresses = vec![silent_address; 100];
+        addresses.push(listener.local_addr().unwrap());
+        let attempt =
+            tokio::time::timeout(Duration::from_secs(30), connect_first_address(&addresses));
+        let socket = attempt.await.unwrap().unwrap();
+        assert_eq!(socket.peer_addr().unwrap(), addresses[100]);
+    }
 
     #[tokio::test]
     async fn flood_of_handshakes_displaces_only_those_of_its_own_client() {

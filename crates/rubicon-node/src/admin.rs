@@ -15,9 +15,8 @@ use rubicon_runtime::Runtime;
 use rubicon_types::Hash;
 
 use crate::{
-    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, RoleKind, disk_space::check_disk_space,
-    files::measure_directory_bytes, lifecycle::ReadinessCheck, node_control::NodeControl,
-    telemetry,
+    FaultSettings, NodeSetup, NodeStatus, ProcessUsage, RoleKind, disk_monitor::DiskMonitor,
+    lifecycle::ReadinessCheck, node_control::NodeControl, telemetry,
 };
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
@@ -33,6 +32,7 @@ pub(crate) struct Admin {
     pub setup: Arc<NodeSetup>,
     pub chain_id: Hash,
     pub metrics: PrometheusHandle,
+    pub disk: DiskMonitor,
     /// `None` on a gateway, indexer or archiver.
     pub node: Option<Arc<dyn NodeControl>>,
     pub api: Option<Acceptor>,
@@ -45,6 +45,7 @@ impl Admin {
         Self {
             runtime,
             chain_id: setup.genesis.compute_chain_id(),
+            disk: DiskMonitor::new(setup.config.get_storage_directory()),
             setup,
             metrics,
             node: None,
@@ -53,18 +54,22 @@ impl Admin {
         }
     }
 
-    pub fn check_disk_space(&self) -> Result<(), String> {
+    pub async fn check_disk_space(&self) -> Result<(), String> {
         match self.setup.config.role {
             RoleKind::Gateway => Ok(()),
-            _ => check_disk_space(self.setup.config.get_storage_directory()),
+            _ => self.disk.check_space().await,
         }
     }
 
-    fn check_readiness(&self) -> Result<(), String> {
+    async fn check_readiness(&self) -> Result<(), String> {
         if self.api.as_ref().is_some_and(Acceptor::is_draining) {
             return Err("the process is stopping".to_owned());
         }
-        self.check_disk_space()?;
+        // A gateway serves without its disk.
+        if self.setup.config.role != RoleKind::Gateway {
+            self.disk.check_stall()?;
+        }
+        self.check_disk_space().await?;
         (self.check_role)()?;
         (self.node.iter()).try_for_each(|node| node.check_progress(self.runtime.now_ms()))
     }
@@ -141,25 +146,24 @@ fn create_router(admin: Admin) -> Router {
 }
 
 async fn get_readiness(admin: AdminState) -> (StatusCode, String) {
-    match admin.check_readiness() {
+    match admin.check_readiness().await {
         Ok(()) => (StatusCode::OK, "ready\n".to_owned()),
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, reason + "\n"),
     }
 }
 
 async fn collect_status(admin: &Admin) -> NodeStatus {
-    let data_directory = admin.setup.config.get_storage_directory().to_owned();
-    let readiness = admin.check_readiness();
+    let (readiness, disk_bytes) = tokio::join!(
+        admin.check_readiness(),
+        admin.disk.measure_directory_bytes()
+    );
     let mut status = NodeStatus {
         name: admin.setup.config.name.clone(),
         chain_id: admin.chain_id,
         is_ready: readiness.is_ok(),
         not_ready_reason: readiness.err(),
         usage: ProcessUsage::read(std::process::id()),
-        disk_bytes: admin
-            .runtime
-            .run_blocking(move || measure_directory_bytes(&data_directory))
-            .await,
+        disk_bytes,
         ..NodeStatus::default()
     };
     if let Some(node) = &admin.node {
@@ -169,7 +173,8 @@ async fn collect_status(admin: &Admin) -> NodeStatus {
 }
 
 async fn render_metrics(admin: AdminState) -> String {
-    telemetry::update_process_gauges(&admin, &collect_status(&admin).await);
+    let (status, disk_space) = tokio::join!(collect_status(&admin), admin.disk.measure_space());
+    telemetry::update_process_gauges(&admin, &status, disk_space);
     let node_text = (admin.node.as_ref()).map(|node| node.collect_metrics(admin.runtime.now_ms()));
     admin.metrics.render() + &node_text.unwrap_or_default()
 }

@@ -52,7 +52,7 @@ impl NodeBuilder {
         self,
         start_service: impl FnOnce(&Runtime, &NodeSetup) -> Result<Service>,
     ) -> Result<()> {
-        run_process(self.setup, async |runtime, setup| {
+        run_process(self.setup, async |runtime, setup, _| {
             start_service(runtime, setup)
         })
     }
@@ -68,11 +68,11 @@ impl<A: Application> NodeBuilder<A> {
         } = self;
         match setup.config.role {
             RoleKind::Collator | RoleKind::Verifier => {
-                run_process(setup, async |runtime, setup| {
-                    start_node(&application, runtime, setup, fetch_membership).await
+                run_process(setup, async |runtime, setup, disk_monitor| {
+                    start_node(&application, runtime, setup, disk_monitor, fetch_membership).await
                 })
             }
-            RoleKind::Archiver => run_process(setup, async |runtime, setup| {
+            RoleKind::Archiver => run_process(setup, async |runtime, setup, _| {
                 start_archiver(application, runtime, setup)
             }),
             role @ (RoleKind::Gateway | RoleKind::Indexer) => {

@@ -5,10 +5,11 @@ use std::{
     os::unix::process::CommandExt,
     process::Command,
     sync::{Arc, Mutex},
+    thread,
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::BoxFuture;
 use rubicon_listener::Acceptor;
 use rubicon_store::StoreError;
@@ -20,12 +21,17 @@ use crate::{
     admin::{Admin, serve_admin},
     node_control::NodeControl,
     ports::reload_certificate,
+    telemetry::flush_logs,
 };
 
 const DISK_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const PANIC_REPORT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Held during `execve`, in which Linux refuses to create threads with `EAGAIN`.
 static EXEC_LOCK: Mutex<()> = Mutex::new(());
+
+/// Orders the reloads of the certificate, so that the last one reads the newest files.
+static RELOAD_LOCK: Mutex<()> = Mutex::new(());
 
 /// Fails with the reason that a process is not ready.
 pub(crate) type ReadinessCheck = Arc<dyn Fn() -> Result<(), String> + Send + Sync>;
@@ -90,7 +96,14 @@ impl Signals {
             tokio::select! {
                 _ = self.interrupt.recv() => return,
                 _ = self.terminate.recv() => return,
-                _ = self.hangup.recv() => reload_certificate(api),
+                _ = self.hangup.recv() => {
+                    // The files may be on a stalled file system.
+                    let api = api.cloned();
+                    tokio::task::spawn_blocking(move || {
+                        let _lock = RELOAD_LOCK.lock();
+                        reload_certificate(api.as_ref());
+                    });
+                }
             }
         }
     }
@@ -103,6 +116,12 @@ pub(crate) fn prepare_process() -> Result<()> {
     std::panic::set_hook(Box::new(move |panic| {
         // A successful `execve` ends this thread here, whichever library has panicked.
         drop(EXEC_LOCK.lock());
+        // The report blocks for as long as standard error does.
+        let _ = thread::Builder::new().spawn(|| {
+            thread::sleep(PANIC_REPORT_TIMEOUT);
+            std::process::abort();
+        });
+        flush_logs();
         report_panic(panic);
         std::process::abort();
     }));
@@ -128,7 +147,7 @@ pub(crate) async fn run_service(
     start: impl Future<Output = Result<Service>>,
 ) -> Result<()> {
     let mut signals = Signals::register()?;
-    if let Err(reason) = admin.check_disk_space() {
+    if let Err(reason) = admin.check_disk_space().await {
         tracing::error!(reason, "waiting for disk space");
         tokio::select! {
             result = serve_admin(admin.clone()) => return result,
@@ -142,7 +161,7 @@ pub(crate) async fn run_service(
         return Err(restart_process());
     }
     if let Err(error) = &result
-        && (is_storage_full(error) || admin.check_disk_space().is_err())
+        && (is_storage_full(error) || admin.check_disk_space().await.is_err())
     {
         tracing::error!(error = format!("{error:#}"), "restarting after a full disk");
         // A disk with free bytes can still be out of inodes, and fail every start.
@@ -150,7 +169,11 @@ pub(crate) async fn run_service(
         return Err(restart_process());
     }
     if let Some(node) = result? {
-        node.store().close().await?;
+        tokio::select! {
+            result = node.store().close() => result?,
+            // The next start recovers as after a crash.
+            reason = admin.disk.wait_for_stall() => bail!("stopped without a last sync: {reason}"),
+        }
     }
     tracing::info!("stopped");
     Ok(())
@@ -172,6 +195,7 @@ fn is_storage_full(error: &anyhow::Error) -> bool {
 
 /// Replaces this process with a new run of the same command. It returns only if that fails.
 pub(crate) fn restart_process() -> anyhow::Error {
+    flush_logs();
     let _lock = EXEC_LOCK.lock();
     let error = match env::current_exe() {
         Ok(executable) => Command::new(executable).args(env::args_os().skip(1)).exec(),
@@ -219,14 +243,14 @@ async fn serve_until_stopped(
 }
 
 async fn wait_for_disk_space(admin: &Admin) {
-    while admin.check_disk_space().is_err() {
+    while admin.check_disk_space().await.is_err() {
         admin.runtime.sleep(DISK_POLL_INTERVAL).await;
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::{fs, thread};
+    use std::fs;
 
     use rustix::io::Errno;
 

@@ -11,7 +11,7 @@ use std::{
 
 use sysinfo::System;
 
-use crate::{NodeConfig, read_resident_bytes};
+use crate::{NodeConfig, cgroup::measure_cgroup_usage, read_resident_bytes};
 
 const CHUNK_BYTES: usize = 4 << 20;
 /// The longest that growing may take, and so delay a first start.
@@ -51,18 +51,16 @@ fn grow_process(target_bytes: u64, chunk_interval: Duration) -> usize {
     chunks.len()
 }
 
-/// Whether over half of the machine's memory, and of the container's, is unused.
+/// Whether over half of the machine's memory, and of each cgroup's limit, is unused.
 fn has_spare_memory(system: &mut System) -> bool {
     measure_memory_usage(system) < 0.5
 }
 
-/// The used fraction of the machine's memory or of the container's, whichever is higher.
+/// The used fraction of the machine's memory or of a cgroup's limit, whichever is higher.
 pub(crate) fn measure_memory_usage(system: &mut System) -> f64 {
     system.refresh_memory();
     let machine_usage = 1.0 - system.available_memory() as f64 / system.total_memory() as f64;
-    let container_usage = (system.cgroup_limits())
-        .map_or(0.0, |limits| limits.rss as f64 / limits.total_memory as f64);
-    machine_usage.max(container_usage)
+    machine_usage.max(measure_cgroup_usage())
 }
 
 #[cfg(test)]

@@ -17,6 +17,7 @@ use crate::{
     Node, NodeParts, NodeSetup, RoleKind,
     admin::Admin,
     checkpoint_file::{read_checkpoint_starts, save_checkpoint},
+    disk_monitor::DiskMonitor,
     lifecycle::{self, Service},
     membership_refresh::{MembershipFetcher, refresh_membership},
     save_changes, telemetry,
@@ -27,7 +28,7 @@ use crate::{
 /// Returns after SIGINT or SIGTERM.
 pub(crate) fn run_process(
     setup: NodeSetup,
-    start_service: impl AsyncFnOnce(&Runtime, &NodeSetup) -> Result<Service>,
+    start_service: impl AsyncFnOnce(&Runtime, &NodeSetup, &DiskMonitor) -> Result<Service>,
 ) -> Result<()> {
     lifecycle::prepare_process()?;
     let setup = Arc::new(setup);
@@ -46,14 +47,21 @@ pub(crate) fn run_process(
             .map_or(defaults.compute_thread_count, NonZeroUsize::get),
     };
     let metrics = telemetry::install_telemetry(setup.config.log_format)?;
-    crate::confirmation::consume_first_start(config_path, &setup.config.data_directory)?;
-    rubicon_runtime::run(runtime_config, async |runtime| {
+    let result = rubicon_runtime::run(runtime_config, async |runtime| {
+        crate::confirmation::consume_first_start(config_path, &setup.config.data_directory)?;
         if setup.config.enable_fault_hooks {
             crate::clock_fault::watch_clock_offset(&runtime, config_path);
         }
-        let start = start_service(&runtime, &setup);
-        lifecycle::run_service(Admin::new(runtime.clone(), setup.clone(), metrics), start).await
-    })?
+        let admin = Admin::new(runtime.clone(), setup.clone(), metrics);
+        let disk = admin.disk.clone();
+        runtime.spawn("disk_stalls", disk.clone().log_stalls());
+        lifecycle::run_service(admin, start_service(&runtime, &setup, &disk)).await
+    })?;
+    if !telemetry::flush_logs() && result.is_err() {
+        // The caller would block while it prints the error, so no supervisor would restart the process.
+        std::process::exit(1);
+    }
+    result
 }
 
 impl NodeSetup {
@@ -89,12 +97,14 @@ pub(crate) async fn start_node(
     application: &impl Application,
     runtime: &Runtime,
     setup: &NodeSetup,
+    disk_monitor: &DiskMonitor,
     fetch_membership: Option<MembershipFetcher>,
 ) -> Result<Service> {
     let NodeSetup {
         config, genesis, ..
     } = setup;
-    let parts = setup.open_node_parts(runtime)?;
+    let mut parts = setup.open_node_parts(runtime)?;
+    parts.disk = disk_monitor.wrap_disk(parts.disk);
     let node = Node::start(application, parts)
         .await
         .with_context(|| format!("data_directory {}", config.data_directory.display()))?;

@@ -1,9 +1,12 @@
 //! Logs and Prometheus metrics.
 
-use std::io::IsTerminal;
+use std::{
+    io::IsTerminal,
+    sync::{Arc, OnceLock},
+};
 
 use anyhow::Result;
-use metrics::gauge;
+use metrics::{counter, gauge};
 use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use rubicon_engine::Application;
 use rubicon_types::Progress;
@@ -11,7 +14,7 @@ use sysinfo::System;
 use tracing_subscriber::EnvFilter;
 
 use crate::{
-    LogFormat, Node, NodeStatus, admin::Admin, disk_space::measure_disk_space,
+    LogFormat, Node, NodeStatus, OutputQueue, admin::Admin, disk_monitor::DiskSpace,
     memory::measure_memory_usage, read_resident_bytes,
 };
 
@@ -20,15 +23,28 @@ const DURATION_BUCKETS_S: &[f64] = &[
     5.0,
 ];
 
+static LOG_QUEUE: OnceLock<Arc<OutputQueue>> = OnceLock::new();
+
+/// Waits up to 1 s for the queued log lines. Returns `false` if standard error is blocked.
+pub(crate) fn flush_logs() -> bool {
+    (LOG_QUEUE.get()).is_none_or(|queue| queue.wait_until_written())
+}
+
 /// Sends logs to standard error, filtered by `RUST_LOG`, and starts to record metrics.
 pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
     let filter =
         EnvFilter::try_from_default_env().unwrap_or_else(|_| EnvFilter::new("warn,rubicon=info"));
+    let queue = OutputQueue::start(std::io::stderr(), |line_count| {
+        tracing::warn!(
+            line_count,
+            "log lines were dropped, because standard error was blocked or failed"
+        );
+    })?;
     let subscriber = tracing_subscriber::fmt()
         .with_env_filter(filter)
         // The subscriber would report a write to a full disk on standard error, and panic there.
         .log_internal_errors(false)
-        .with_writer(std::io::stderr)
+        .with_writer(LOG_QUEUE.get_or_init(|| queue).clone())
         .with_ansi(std::io::stderr().is_terminal());
     match format {
         LogFormat::Text => subscriber.init(),
@@ -40,10 +56,18 @@ pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
 }
 
 /// Sets the gauges of a process. They are read at each scrape, off the block path.
-pub(crate) fn update_process_gauges(admin: &Admin, status: &NodeStatus) {
+pub(crate) fn update_process_gauges(
+    admin: &Admin,
+    status: &NodeStatus,
+    disk_space: Option<DiskSpace>,
+) {
     gauge!("rubicon_ready").set(u8::from(status.is_ready));
+    if let Some(queue) = LOG_QUEUE.get() {
+        counter!("rubicon_log_dropped_lines_total").absolute(queue.count_dropped_lines());
+    }
     gauge!("rubicon_disk_bytes").set(status.disk_bytes as f64);
-    if let Some(space) = measure_disk_space(admin.setup.config.get_storage_directory()) {
+    gauge!("rubicon_disk_oldest_call_seconds").set(admin.disk.get_oldest_call_age());
+    if let Some(space) = disk_space {
         gauge!("rubicon_disk_free_bytes").set(space.free_bytes as f64);
         gauge!("rubicon_disk_size_bytes").set(space.total_bytes as f64);
     }

@@ -6,6 +6,7 @@
 
 mod clock;
 mod executor;
+pub mod name_cache;
 mod pool;
 mod production;
 mod scope;

@@ -1,6 +1,7 @@
 //! `rubicon host`: runs all of one host's processes.
 
 use std::{
+    fmt::Display,
     io::{Write, stderr, stdout},
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool},
@@ -9,12 +10,13 @@ use std::{
 
 use anyhow::Result;
 use rubicon_deploy::{Deployment, NodeSetup, Supervisor, SupervisorEvent, SupervisorOptions};
+use rubicon_node::OutputQueue;
 use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
 
-use crate::commands::join::wait_for_admission;
+use crate::{commands::join::wait_for_admission, output::print_warning};
 
 /// The arguments of `rubicon host`.
 #[derive(clap::Args)]
@@ -62,17 +64,51 @@ pub fn run(arguments: Arguments) -> Result<()> {
     thread::spawn(move || {
         (hangups.forever()).try_for_each(|_| weak_supervisor.upgrade()?.reload_certificates().ok())
     });
-    // Output to a closed terminal or a full disk must not stop the processes.
-    let _ = writeln!(stdout(), "started {} processes", nodes.len());
+    let output = SupervisorOutput::start()?;
+    output.print_status(format_args!("started {} processes", nodes.len()));
     supervisor.supervise(&should_stop, |event| {
-        let _ = match event {
-            SupervisorEvent::Ready => writeln!(stdout(), "ready"),
-            SupervisorEvent::Left(name) => writeln!(stdout(), "{name} has left the chain"),
-            SupervisorEvent::Failed(failure) => writeln!(stderr(), "{failure}"),
-        };
+        match event {
+            SupervisorEvent::Ready => output.print_status("ready"),
+            SupervisorEvent::Left(name) => {
+                output.print_status(format_args!("{name} has left the chain"))
+            }
+            SupervisorEvent::Failed(failure) => output.print_failure(failure),
+        }
         Ok(())
     })?;
     supervisor.stop_all()
+}
+
+/// A supervisor's output. A closed, full or blocked one does not delay restarts or a stop.
+pub struct SupervisorOutput {
+    status: Arc<OutputQueue>,
+    failures: Arc<OutputQueue>,
+}
+
+impl SupervisorOutput {
+    pub fn start() -> Result<Self> {
+        let report_dropped =
+            |count| print_warning(format_args!("{count} output lines were dropped"));
+        Ok(Self {
+            status: OutputQueue::start(stdout(), report_dropped)?,
+            failures: OutputQueue::start(stderr(), report_dropped)?,
+        })
+    }
+
+    pub fn print_status(&self, line: impl Display) {
+        self.status.push_line(format!("{line}\n"));
+    }
+
+    pub fn print_failure(&self, line: impl Display) {
+        self.failures.push_line(format!("{line}\n"));
+    }
+}
+
+impl Drop for SupervisorOutput {
+    fn drop(&mut self) {
+        self.status.wait_until_written();
+        self.failures.wait_until_written();
+    }
 }
 
 /// Returns a flag that SIGINT and SIGTERM set.

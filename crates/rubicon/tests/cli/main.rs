@@ -25,5 +25,7 @@ mod reconfigure;
 mod recovery;
 mod restores;
 mod saved_epochs;
+#[cfg(target_os = "linux")]
+mod stalls;
 mod tls;
 mod unworkable_input;
