@@ -61,3 +61,16 @@ expired payment, and the copy later sees the same expiry and replaces it again.
 
 `--repeat` only lets a file without a journal start. It never restarts a finished one, because "run the same command again" must stay safe.
 Single payments use the same directory and file format for their idempotency keys.
+
+## Columns that were ignored
+
+A bank's layout calls the reference `Payment reference`. Up to 0.6.0 that column was ignored without a word, so the recipient could not match the payment.
+
+| Option | Verdict |
+|---|---|
+| Refuse every unknown column | Rejected: real files have names, countries and notes |
+| Read any column with `ref` in its name | Rejected: it would publish `Internal reference`, and read `Refund` and `Reference date` |
+| Read a closed list of qualified names, and name every other column | Chosen |
+
+Reading the column changes the rows' hash, which identifies the journal and the history. Without more, an interrupted batch of 0.6.0 could not be finished, and a copy
+of a paid file would be paid again. So a journal selects the reading that it was written for, and the history is also searched for the rows without references.

@@ -6,7 +6,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use rubicon_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +41,14 @@ impl Signing {
         (state.signings.get(index)).is_some_and(|terms| {
             (self.expires_at_ms).is_none_or(|expires_at_ms| expires_at_ms == terms.expires_at_ms)
         })
+    }
+
+    /// The error for paying the same rows from another journal.
+    pub fn create_repeat_error(&self) -> anyhow::Error {
+        anyhow!(
+            "{}. To finish or review that batch, run it from that path. To pay everyone again, add --repeat",
+            self.describe()
+        )
     }
 
     /// Says when and from which file the rows were paid.
@@ -93,18 +101,20 @@ impl History {
         })
     }
 
-    /// Reads the last signing of `rows`, on any chain, and changes nothing.
+    /// Reads the last signing of `rows`, on `chain_id` or else on any chain, and changes nothing.
     pub fn read_last_signing(
         directory: &StateDirectory,
         sender: &Address,
         rows: &[Row],
+        chain_id: Option<Hash>,
     ) -> Result<Option<Signing>> {
         let path = directory
             .get_subdirectory(SUBDIRECTORY)?
             .join(compute_file_name(sender, rows));
-        Ok(JsonLog::read_entries(&path)
+        Ok(JsonLog::<Signing>::read_entries(&path)
             .with_context(|| path.display().to_string())?
-            .pop())
+            .into_iter()
+            .rfind(|signing| chain_id.is_none_or(|id| id == signing.chain_id)))
     }
 
     /// Fails if paying from a journal in `state` could pay a row for a second time, unless the
@@ -115,10 +125,7 @@ impl History {
         let mut own_signings = self.signings.iter().rev().filter(is_own).peekable();
         if own_signings.peek().is_none() {
             if let Some(signing) = self.signings.last().filter(|_| !is_repeat) {
-                bail!(
-                    "{}. To finish or review that batch, run it from that path. To pay everyone again, add --repeat",
-                    signing.describe()
-                );
+                return Err(signing.create_repeat_error());
             }
         } else if let Some(signing) = own_signings.find(|signing| !signing.is_in_journal(state)) {
             bail!(

@@ -17,7 +17,7 @@ use serde::Serialize;
 
 pub use self::payments::{SignatureSource, seal_unsigned};
 use self::{
-    history::History,
+    history::{History, Signing},
     payer::Payer,
     payments::RowPayments,
     results::{check_results_path, is_results_file},
@@ -30,7 +30,10 @@ use crate::{
     output::{escape_controls, format_table, format_time, print_warning},
     send_arguments::SessionArguments,
     sender_state::list_recovery_epochs,
-    spreadsheet::{MissingUnit, PAYOUTS, Row, Sheet, UncheckedUnits, read_sheet},
+    spreadsheet::{
+        MissingUnit, PAYOUTS, PAYOUTS_WITH_EXACT_NAMES, Row, Sheet, UncheckedUnits, read_sheet,
+    },
+    state_directory::StateDirectory,
 };
 
 const RERUN_ADVICE: &str = "To finish, run the same file again, with other keys or --max-fee if needed; that pays nobody twice";
@@ -96,10 +99,37 @@ struct Preview {
     warning: Option<String>,
 }
 
+/// A batch that an earlier release began without its reference column is finished without it,
+/// because the journal identifies each signed payment by its row's content.
+fn read_payouts(path: &Path, api: &ApiArguments) -> Result<Sheet> {
+    let read_with_schema = |schema| read_sheet(path, schema, &|| api.fetch_currency());
+    let sheet = read_with_schema(&PAYOUTS);
+    // An unreadable journal is reported when it is opened.
+    let identity = (path.canonicalize().ok())
+        .and_then(|path| BatchIdentity::read_from_journal(&get_journal_path(&path)));
+    if let Some(BatchIdentity { rows_hash, .. }) = identity
+        && !(sheet.as_ref()).is_ok_and(|sheet| hash_rows(&sheet.rows) == rows_hash)
+        && let Ok(earlier_sheet) = read_with_schema(&PAYOUTS_WITH_EXACT_NAMES)
+        && hash_rows(&earlier_sheet.rows) == rows_hash
+    {
+        return Ok(earlier_sheet);
+    }
+    sheet
+}
+
+fn get_journal_path(batch_path: &Path) -> PathBuf {
+    batch_path.with_added_extension("journal")
+}
+
+fn hash_rows(rows: &[Row]) -> Hash {
+    Hash::of_value("rubicon/batch-rows", &list_payouts(rows))
+}
+
 impl Batch {
     /// Reads and checks the file at `path`.
     pub fn read(path: &Path, is_repeat: bool, api: &ApiArguments) -> Result<Self> {
-        let mut sheet = read_sheet(path, &PAYOUTS, &|| api.fetch_currency())?;
+        let mut sheet = read_payouts(path, api)?;
+        sheet.print_ignored_columns(path);
         ensure!(
             is_repeat || !is_results_file(&sheet),
             "{} has the results of a batch that was already run. To pay its rows again, add --repeat",
@@ -135,6 +165,22 @@ impl Batch {
             ));
         }
         Ok(())
+    }
+
+    /// The last signing of these rows without their references, which is how an earlier release has
+    /// paid this file or a copy of it. With `chain_id`, only that chain counts.
+    fn find_signing_without_references(
+        &self,
+        directory: &StateDirectory,
+        sender: &Address,
+        chain_id: Option<Hash>,
+    ) -> Result<Option<Signing>> {
+        if !self.sheet.has_qualified_reference {
+            return Ok(None);
+        }
+        let mut rows = self.sheet.rows.clone();
+        rows.iter_mut().for_each(|row| row.reference.clear());
+        History::read_last_signing(directory, sender, &rows, chain_id)
     }
 
     /// Prints the rows, and what is known of earlier runs. Sends nothing and writes nothing.
@@ -177,7 +223,8 @@ impl Batch {
                 state.apply_recovery(epoch);
             }
         }
-        let other_file = History::read_last_signing(&arguments.state, &sender, rows)?
+        let other_file = History::read_last_signing(&arguments.state, &sender, rows, None)?
+            .or(self.find_signing_without_references(&arguments.state, &sender, None)?)
             .filter(|_| state.signings.is_empty());
         let fee = config.as_ref().map(|config| config.fee);
         let currency = config.and_then(|config| config.money.currency);
@@ -229,6 +276,12 @@ impl Batch {
             (payments.check_files(journal.state())).with_context(|| self.describe_journal())?;
             let mut history = History::open(&arguments.state, chain_id, &sender, rows, &self.path)?;
             history.check_journal(journal.state(), self.is_repeat)?;
+            if journal.state().signings.is_empty()
+                && !self.is_repeat
+                && let Some(signing) = self.find_signing_without_references(&arguments.state, &sender, Some(chain_id))?
+            {
+                return Err(signing.create_repeat_error());
+            }
             history.record_signing(journal.state())?;
             journal.record_recoveries(&list_recovery_epochs(&client))?;
             let earlier_runs = EarlierRuns::summarize(journal.state());
@@ -303,7 +356,7 @@ impl Batch {
     }
 
     fn get_journal_path(&self) -> PathBuf {
-        self.path.with_added_extension("journal")
+        get_journal_path(&self.path)
     }
 
     fn describe_journal(&self) -> String {
@@ -315,7 +368,7 @@ impl Batch {
             chain_id,
             sender,
             signers_hash: None,
-            rows_hash: Hash::of_value("rubicon/batch-rows", &list_payouts(&self.sheet.rows)),
+            rows_hash: hash_rows(&self.sheet.rows),
             row_count: self.sheet.rows.len(),
             notes_hash: Some(self.sheet.notes_hash),
         }

@@ -216,6 +216,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     spec.money.validate()?;
     if let Some(path) = &arguments.balances {
         let sheet = read_sheet(path, &BALANCES, &|| Ok(spec.money.currency.clone()))?;
+        sheet.print_ignored_columns(path);
         match sheet.ambiguity {
             // Like every other amount of a genesis, a balance is in smallest units by default.
             Some(error) if !error.is::<MissingUnit>() => {

@@ -1,8 +1,12 @@
 //! The lines of a journal file.
 
+use std::path::Path;
+
 use rubicon_client::json::PaymentJson;
 use rubicon_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
+
+use crate::json_log::JsonLog;
 
 /// Version 1 lacks `notes_hash` and `started_at_ms`. Version 2 lacks epochs, maximum fees, and the
 /// signers of each signing.
@@ -26,6 +30,14 @@ pub struct BatchIdentity {
 }
 
 impl BatchIdentity {
+    /// The identity in the journal at `path`, if that is a batch's and readable.
+    pub fn read_from_journal(path: &Path) -> Option<Self> {
+        match JsonLog::<Entry>::read_entries(path).ok()?.first()? {
+            Entry::Batch { identity, .. } => Some(*identity),
+            _ => None,
+        }
+    }
+
     /// Says how the batch `recorded` differs from this one, if it does.
     pub(super) fn find_difference(&self, recorded: &Self) -> Option<&'static str> {
         let differ = |left: Option<Hash>, right: Option<Hash>| {

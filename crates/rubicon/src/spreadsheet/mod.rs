@@ -5,6 +5,7 @@ mod ambiguity;
 mod amount;
 mod currency_mentions;
 mod records;
+mod reference_names;
 #[cfg(test)]
 mod tests;
 mod units;
@@ -20,6 +21,7 @@ use self::{
     ambiguity::{check_amount_columns, check_cell_boundaries, check_encoding},
     amount::{CurrencySource, UnknownCurrency, fetch_named_currency, parse_amount_with_default},
     records::{DELIMITERS, Record, read_records, remove_comments},
+    reference_names::is_reference_name,
     units::{
         HeaderUnit, check_units, has_declared_unit, is_currency_column, select_code,
         split_header_unit,
@@ -29,6 +31,7 @@ pub use self::{
     amount::parse_amount,
     units::{MissingUnit, UncheckedUnits},
 };
+use crate::output::print_warning;
 
 const RECIPIENT_NAMES: &[&str] = &["to", "address", "recipient"];
 /// How many title rows may precede the header.
@@ -41,6 +44,8 @@ pub struct Schema {
     description: &'static str,
     amount_name: &'static str,
     reference_names: &'static [&'static str],
+    /// Whether a name such as `Payment reference` counts, if no column has one of `reference_names`.
+    has_qualified_references: bool,
     min_amount: u64,
     /// Whether a line that starts with `#` and contains no address is a comment.
     has_comments: bool,
@@ -51,8 +56,15 @@ pub const PAYOUTS: Schema = Schema {
     description: "to, amount and optionally reference",
     amount_name: "amount",
     reference_names: &["reference", "ref", "memo"],
+    has_qualified_references: true,
     min_amount: 1,
     has_comments: false,
+};
+
+/// [`PAYOUTS`] as releases up to 0.6.0 read it. Their journals and histories hash those rows.
+pub const PAYOUTS_WITH_EXACT_NAMES: Schema = Schema {
+    has_qualified_references: false,
+    ..PAYOUTS
 };
 
 /// The file of `rubicon genesis --balances`.
@@ -60,6 +72,7 @@ pub const BALANCES: Schema = Schema {
     description: "address and balance",
     amount_name: "balance",
     reference_names: &[],
+    has_qualified_references: false,
     min_amount: 0,
     has_comments: true,
 };
@@ -79,12 +92,26 @@ pub struct Row {
 pub struct Sheet {
     /// The cells of the header row, if there is one.
     pub column_names: Vec<String>,
+    /// Whether the references come from a column that [`PAYOUTS_WITH_EXACT_NAMES`] ignores.
+    pub has_qualified_reference: bool,
+    /// Describes each column that has a name or a value, and is not read.
+    pub ignored_columns: Vec<String>,
     pub rows: Vec<Row>,
     /// Covers the text that `rows` omits: titles, the header and the other columns.
     pub notes_hash: Hash,
     /// Why the file may mean other rows than `rows`, or strand money. It must then be refused, unless a
     /// journal shows that payments for exactly `rows` are already signed.
     pub ambiguity: Option<anyhow::Error>,
+}
+
+impl Sheet {
+    /// Names the ignored columns of the file at `path` on standard error.
+    pub fn print_ignored_columns(&self, path: &Path) {
+        if !self.ignored_columns.is_empty() {
+            let (path, names) = (path.display(), self.ignored_columns.join(", "));
+            print_warning(format_args!("{path}: these columns are ignored: {names}"));
+        }
+    }
 }
 
 /// The index of each column.
@@ -114,6 +141,17 @@ impl Columns {
 
     fn is_read(&self, index: usize) -> bool {
         [Some(self.recipient), Some(self.amount), self.reference].contains(&Some(index))
+    }
+
+    fn describe_ignored_columns(&self, names: &[String], records: &[Record]) -> Vec<String> {
+        let has_value = |index| (records.iter()).any(|record| !record.get_cell(index).is_empty());
+        (names.iter().enumerate())
+            .filter(|(index, _)| !self.is_read(*index) && !self.currencies.contains(index))
+            .filter_map(|(index, name)| match name.is_empty() {
+                true => has_value(index).then(|| format!("column {} (no name)", index + 1)),
+                false => Some(format!("{name:?}")),
+            })
+            .collect()
     }
 }
 
@@ -178,6 +216,11 @@ fn parse_sheet(bytes: &[u8], schema: &Schema, get_currency: CurrencySource<'_>) 
         })
         .and_then(|()| check_units(headings, records, &columns, get_currency));
     Ok(Sheet {
+        has_qualified_reference: columns.reference.is_some_and(|index| {
+            !(schema.reference_names.iter())
+                .any(|name| column_names[index].eq_ignore_ascii_case(name))
+        }),
+        ignored_columns: columns.describe_ignored_columns(&column_names, records),
         column_names,
         ambiguity: ambiguity.err(),
         rows,
@@ -221,16 +264,15 @@ fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns
             &record[second]
         )
     };
+    let find_matching_column = |is_match: &dyn Fn(&str) -> bool| match Vec::from_iter(
+        (0..record.len()).filter(|&index| is_match(&record[index])),
+    )[..]
+    {
+        [first, second, ..] => Err(describe_conflict(first, second)),
+        ref indexes => Ok(indexes.first().copied()),
+    };
     let find_column = |names: &[&str]| {
-        let is_named = |index: &usize| {
-            names
-                .iter()
-                .any(|name| record[*index].eq_ignore_ascii_case(name))
-        };
-        match (0..record.len()).filter(is_named).collect::<Vec<_>>()[..] {
-            [first, second, ..] => Err(describe_conflict(first, second)),
-            ref indexes => Ok(indexes.first().copied()),
-        }
+        find_matching_column(&|cell| names.iter().any(|name| cell.eq_ignore_ascii_case(name)))
     };
     let Some(recipient) = find_column(RECIPIENT_NAMES)? else {
         return Ok(None);
@@ -251,10 +293,14 @@ fn parse_header(record: &StringRecord, schema: &Schema) -> Result<Option<Columns
     };
     let currencies =
         (0..record.len()).filter(|&index| index != amount && is_currency_column(&record[index]));
+    let reference = match find_column(schema.reference_names)? {
+        None if schema.has_qualified_references => find_matching_column(&is_reference_name)?,
+        exact_match => exact_match,
+    };
     Ok(Some(Columns {
         recipient,
         amount,
-        reference: find_column(schema.reference_names)?,
+        reference,
         currencies: currencies.collect(),
         count: record.len(),
         amount_name: amount_name.to_owned(),

@@ -557,3 +557,55 @@ fn currencies_commas_and_amount_columns_are_found_in_any_spelling() {
         ],
     );
 }
+
+fn parse_columns(names: &str, cells: &str) -> Result<(String, Vec<String>)> {
+    let text = format!("to,amount (EUR),{names}\n{RECIPIENT},1.50,{cells}");
+    let mut sheet = parse_sheet(text.as_bytes(), &PAYOUTS, &get_currency)?;
+    Ok((sheet.rows.remove(0).reference, sheet.ignored_columns))
+}
+
+#[test]
+fn column_that_plainly_holds_the_reference_is_read() {
+    for name in [
+        "Payment reference",
+        "payment_ref",
+        "paymentReference",
+        "Payment\u{a0}Reference *",
+        "Ref.",
+        "Reference No.",
+        "Reference (optional)",
+        "Beneficiary reference (max 18 characters)",
+        "Remittance information",
+    ] {
+        let expected = ("INV-1".to_owned(), Vec::new());
+        assert_eq!(parse_columns(name, "INV-1").unwrap(), expected, "{name}");
+    }
+}
+
+#[test]
+fn every_other_column_is_named_as_ignored() {
+    for name in [
+        "Internal reference",
+        "Reference (internal)",
+        "Reference date",
+        "Refund",
+        "Note",
+    ] {
+        let expected = (String::new(), vec![format!("{name:?}")]);
+        assert_eq!(parse_columns(name, "x").unwrap(), expected);
+    }
+    let (reference, ignored) =
+        parse_columns("Payment reference,currency,,,memo,Name", "a,EUR,,b,c,").unwrap();
+    assert_eq!(reference, "c");
+    assert_eq!(
+        ignored,
+        ["\"Payment reference\"", "column 6 (no name)", "\"Name\""]
+    );
+}
+
+#[test]
+fn two_columns_that_plainly_hold_the_reference_are_refused() {
+    let error = parse_columns("Payment reference,Invoice ref", "a,b").unwrap_err();
+    let expected = "\"Payment reference\" and \"Invoice ref\" mean the same";
+    assert!(error.to_string().contains(expected), "{error}");
+}

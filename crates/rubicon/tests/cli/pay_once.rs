@@ -23,6 +23,10 @@ fn repeated_commands_pay_once() {
         scope.spawn(|| check_interrupted_payment_is_resolved(&devnet, directory, 4, Signal::KILL));
         scope.spawn(|| check_bounces_are_reported(&devnet, directory));
         scope.spawn(|| check_currency_column_is_obeyed(&devnet, directory));
+        scope.spawn(|| check_reference_column_is_paid_and_others_are_named(&devnet, directory));
+        scope.spawn(|| {
+            check_batch_paid_without_its_references_is_not_paid_again(&devnet, directory)
+        });
         scope.spawn(|| check_new_key_finishes_a_killed_batch(&devnet, directory));
         scope.spawn(|| check_failed_payment_is_retried(&devnet, directory));
     });
@@ -47,6 +51,58 @@ fn check_currency_column_is_obeyed(devnet: &Devnet, directory: &Path) {
     write_batch(&["1500,USD", "20.50,USD"]);
     assert!(devnet.run_client(pay).contains("1520.50 USD in total"));
     assert_eq!(devnet.get_balance(&recipient), "152050");
+}
+
+fn check_reference_column_is_paid_and_others_are_named(devnet: &Devnet, directory: &Path) {
+    let (recipient, url) = (
+        create_address(13),
+        devnet.deployment.get_gateway_url().unwrap(),
+    );
+    let text = format!(
+        "Name,Address,Bank country,Currency,Amount,Payment reference\nAda,{recipient},DE,USD,945.50,INV-2041\n"
+    );
+    fs::write(directory.join("bank.csv"), text).unwrap();
+    for flag in ["--dry-run", ""] {
+        let pay = format!("pay --from chain/accounts/13.key --batch bank.csv --api {url} {flag}");
+        let output = create_command(directory, &pay).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        let expected = "bank.csv: these columns are ignored: \"Name\", \"Bank country\"\n";
+        assert!(
+            output.status.success() && message.contains(expected),
+            "{message}"
+        );
+    }
+    wait_until("the statement has the reference", || {
+        (devnet.run_client(&format!("statement {recipient} --csv"))).contains("INV-2041")
+    });
+}
+
+/// Release 0.6.0 ignored `Payment reference`, as this one ignores `Note`.
+fn check_batch_paid_without_its_references_is_not_paid_again(devnet: &Devnet, directory: &Path) {
+    let recipient = create_address(14);
+    let write_batch = |name, column| {
+        let text = format!("to,amount (smallest units),{column}\n{recipient},5,INV-1\n");
+        fs::write(directory.join(name), text).unwrap();
+        format!("pay --from chain/accounts/14.key --batch {name}")
+    };
+    devnet.run_client(&write_batch("earlier.csv", "Note"));
+    let pay = write_batch("earlier.csv", "Payment reference");
+    let notes = vec!["to", "amount", "Payment reference", "INV-1"];
+    let journal_path = directory.join("earlier.csv.journal");
+    let journal = fs::read_to_string(&journal_path).unwrap();
+    let first_entry = parse_json(journal.lines().next().unwrap());
+    let notes_hash = first_entry["batch"]["identity"]["notes_hash"]
+        .as_str()
+        .unwrap();
+    let new_hash = rubicon_types::Hash::of_value("rubicon/sheet-notes", &notes).to_string();
+    fs::write(journal_path, journal.replace(notes_hash, &new_hash)).unwrap();
+
+    assert!(devnet.run_client(&pay).contains("1 rows were paid earlier"));
+    let pay_copy = write_batch("earlier-copy.csv", "Payment reference");
+    devnet.run_failing_client(&pay_copy, "add --repeat");
+    assert_eq!(devnet.get_balance(&recipient), "5");
+    devnet.run_client(&format!("{pay_copy} --repeat"));
+    assert_eq!(devnet.get_balance(&recipient), "10");
 }
 
 /// Journals 300 rows of 2 units from `account_index`. Only the first 100 are paid, and the journal
