@@ -54,6 +54,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |
 | [Ownership under faults](ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers |
+| [Clock synchronization](clock-synchronization.md) | Not starting chain time from a clock that the host knows to be unsynchronized |
 | [Chain clock](chain-clock.md) | Chain time that ignores steps of the wall clock |
 
 ## Forks, recovery and upgrades

@@ -39,6 +39,15 @@ impl Runtime {
         time_us.saturating_add_signed(self.wall_clock_offset_us.load(Ordering::Relaxed))
     }
 
+    /// Whether the kernel reports that a time daemon has synchronized the wall clock. It never does
+    /// on a host without one. A reading of the wall clock after this call is as accurate.
+    pub fn is_wall_clock_synchronized(&self) -> bool {
+        match &self.backend {
+            Backend::Tokio(_) => production::is_wall_clock_synchronized(),
+            Backend::Simulated(backend) => backend.is_clock_synchronized.load(Ordering::Relaxed),
+        }
+    }
+
     /// Fault hook: adds `offset_ms` to each later reading of the wall clock.
     pub fn set_wall_clock_offset_ms(&self, offset_ms: i64) {
         (self.wall_clock_offset_us).store(offset_ms.saturating_mul(1000), Ordering::Relaxed);

@@ -135,6 +135,23 @@ pub(crate) fn read_wall_clock_us() -> u64 {
     since_epoch.unwrap_or_default().as_micros() as u64
 }
 
+#[cfg(target_os = "linux")]
+pub(crate) fn is_wall_clock_synchronized() -> bool {
+    /// A daemon can report synchronization while it still slews a large error away.
+    const MAX_ERROR_US: libc::c_long = 2_000_000;
+    // SAFETY: `timex` consists of integers. With `modes` 0, the call only reads the kernel's state.
+    let (result, state) = unsafe {
+        let mut state: libc::timex = std::mem::zeroed();
+        (libc::adjtimex(&mut state), state)
+    };
+    result >= 0 && state.status & libc::STA_UNSYNC == 0 && state.maxerror <= MAX_ERROR_US
+}
+
+#[cfg(not(target_os = "linux"))]
+pub(crate) fn is_wall_clock_synchronized() -> bool {
+    false
+}
+
 pub(crate) fn read_boot_clock_us() -> u64 {
     #[cfg(target_os = "linux")]
     let time = clock_gettime(ClockId::Boottime);

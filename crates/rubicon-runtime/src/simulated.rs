@@ -2,7 +2,7 @@
 
 use std::future::Future;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -54,6 +54,7 @@ impl SimulatedProcess {
             process: context.executor.add_process(),
             span: Span::current(),
             boot_id: AtomicU64::new(0),
+            is_clock_synchronized: AtomicBool::new(false),
             cores: Mutex::default(),
             max_work_delay_us: AtomicU64::new(Self::DEFAULT_MAX_WORK_DELAY.as_micros() as u64),
         });
@@ -74,6 +75,11 @@ impl SimulatedProcess {
     /// Sets what [`Runtime::read_boot_id`] returns. It is initially 0.
     pub fn set_boot_id(&self, boot_id: u64) {
         self.backend.boot_id.store(boot_id, Ordering::Relaxed);
+    }
+
+    /// Sets what [`Runtime::is_wall_clock_synchronized`] returns. It is initially `false`.
+    pub fn set_clock_synchronized(&self, is_synchronized: bool) {
+        (self.backend.is_clock_synchronized).store(is_synchronized, Ordering::Relaxed);
     }
 
     /// Sets the maximum latency of [`Runtime::compute`] and [`Runtime::run_blocking`].
@@ -114,6 +120,7 @@ pub(crate) struct SimulatedBackend {
     process: ProcessId,
     span: Span,
     boot_id: AtomicU64,
+    pub(crate) is_clock_synchronized: AtomicBool,
     cores: Mutex<CoreSchedule>,
     max_work_delay_us: AtomicU64,
 }

@@ -38,6 +38,8 @@ pub(crate) struct Machine {
     pub(crate) node: Option<Node<PaymentsApplication>>,
     pub(crate) clock_offset_ms: i64,
     boot_id: u64,
+    /// The kernel's status of the wall clock, which a reboot resets.
+    is_clock_synchronized: bool,
     /// Whether a fault makes the disk return errors, so that the node is expected to exit.
     pub(crate) has_failing_disk: bool,
     /// Whether a fault is in progress, which excludes others on this machine.
@@ -164,6 +166,7 @@ impl Cluster {
         process.set_clock_offset_ms(machine.clock_offset_ms);
         process.set_cpu(self.chain.parameters.cpu);
         process.set_boot_id(machine.boot_id);
+        process.set_clock_synchronized(machine.is_clock_synchronized);
         machine.process = Some(process);
         self.fabric.set_site(id, self.chain.get_site(id));
         let network = self.fabric.start_node(&runtime, id);
@@ -254,7 +257,18 @@ impl Cluster {
     pub fn crash_node(&self, id: NodeId) {
         self.kill_node(id);
         self.get_disk(id).crash();
-        self.lock_machine(id).boot_id += 1;
+        let mut machine = self.lock_machine(id);
+        (machine.boot_id, machine.is_clock_synchronized) = (machine.boot_id + 1, false);
+    }
+
+    /// Corrects the wall clock of node `id` as a time daemon does, which its kernel reports until a reboot.
+    pub fn synchronize_clock(&self, id: NodeId) {
+        let mut machine = self.lock_machine(id);
+        (machine.clock_offset_ms, machine.is_clock_synchronized) = (0, true);
+        if let Some(process) = &machine.process {
+            process.set_clock_offset_ms(0);
+            process.set_clock_synchronized(true);
+        }
     }
 
     /// Returns the disk of node `id`.
@@ -393,6 +407,7 @@ fn create_machine(runtime: &Runtime) -> Machine {
         node: None,
         clock_offset_ms: 0,
         boot_id: 0,
+        is_clock_synchronized: false,
         has_failing_disk: false,
         has_fault: false,
         membership: None,

@@ -107,6 +107,9 @@ impl Clock {
     }
 
     fn read_local_times(&self) -> LocalTimes {
+        // The daemon may step the wall clock at any time, so its status is read first.
+        let is_unsynchronized =
+            self.had_time_daemon() && !self.runtime.is_wall_clock_synchronized();
         let (runtime, now_us) = (&self.runtime, self.runtime.now_us());
         let head_time_us = get_head_time_us(&self.chain);
         let wall_clock_us = subtract_us(runtime.read_wall_clock_us(), now_us);
@@ -126,8 +129,21 @@ impl Clock {
                 .map(|offset_us| offset_us.max(min_previous_us)),
             collator_clock_us: running.collator_us,
             last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),
-            is_confirmed: self.store.as_ref().is_some_and(Store::is_clock_confirmed),
+            is_confirmed: self.is_confirmed(),
+            // Another validator's or a collator's agreement is no proof, because it may be Byzantine.
+            awaits_synchronization: is_unsynchronized
+                && (self.read_previous_clock_us().or(running.verifier_us)).is_none(),
         }
+    }
+
+    fn is_confirmed(&self) -> bool {
+        self.store.as_ref().is_some_and(Store::is_clock_confirmed)
+    }
+
+    /// The kernel's status is the same before a daemon's first answer and without a daemon. Only
+    /// earlier runs tell the two apart. A confirmation makes the process forget them.
+    fn had_time_daemon(&self) -> bool {
+        (self.previous_record).is_some_and(|record| record.has_time_daemon) && !self.is_confirmed()
     }
 
     /// Whether the head precedes the first block of a recovery's epoch.
@@ -256,7 +272,12 @@ impl Clock {
             }
             let times = self.read_local_times();
             let estimate_us = times.estimate_offset_us();
-            if let Some(lead_us) = times.compute_collator_lead_us(estimate_us)
+            if self.is_validator() && times.awaits_synchronization {
+                tracing::warn!(
+                    "this host's clock has not been synchronized since its reboot; start its time \
+                     daemon, or run `rubicon confirm-clock` if the clock is right"
+                );
+            } else if let Some(lead_us) = times.compute_collator_lead_us(estimate_us)
                 && !times.is_confirmed
             {
                 tracing::warn!(
@@ -375,6 +396,9 @@ impl Clock {
             boot_id,
             boot_time_us: self.get_boot_time_us(),
             lead_us: -self.read_local_times().wall_clock_us,
+            has_time_daemon: self.runtime.is_wall_clock_synchronized()
+                || self.had_time_daemon()
+                || stored.is_some_and(|(_, record)| record.has_time_daemon),
         };
         if stored.is_none_or(|(segment, stored)| {
             segment != store.current_segment() || !stored.is_near(&record)

@@ -6,7 +6,7 @@ use rubicon_types::{DecodeError, decode, encode};
 
 use crate::record::{RecordKind, read_versioned};
 
-const FORMAT_VERSION: u8 = 2;
+const FORMAT_VERSION: u8 = 3;
 const MAX_ERROR_US: u64 = 10_000;
 
 /// The chain clock of one process, relative to its host's clocks. A store that replaces another
@@ -18,6 +18,9 @@ pub struct ClockRecord {
     pub(super) boot_time_us: i64,
     /// The chain clock minus the wall clock. Format version 1 lacks it.
     pub(super) lead_us: i64,
+    /// Whether the wall clock has been synchronized, in any boot since the last `confirm-clock`.
+    /// Format versions 1 and 2 lack it.
+    pub(super) has_time_daemon: bool,
 }
 
 impl ClockRecord {
@@ -39,15 +42,21 @@ impl ClockRecord {
     pub(super) fn is_near(&self, other: &Self) -> bool {
         self.boot_time_us.abs_diff(other.boot_time_us) <= MAX_ERROR_US
             && self.lead_us.abs_diff(other.lead_us) <= MAX_ERROR_US
+            && self.has_time_daemon == other.has_time_daemon
     }
 
     fn decode_version(version: u8, content: &[u8]) -> Option<Result<Self, DecodeError>> {
+        let create_record = |boot_id, boot_time_us, lead_us| Self {
+            boot_id,
+            boot_time_us,
+            lead_us,
+            has_time_daemon: false,
+        };
         match version {
-            1 => Some(decode(content).map(|(boot_id, boot_time_us)| Self {
-                boot_id,
-                boot_time_us,
-                lead_us: 0,
-            })),
+            1 => Some(decode(content).map(|(id, time_us)| create_record(id, time_us, 0))),
+            2 => Some(
+                decode(content).map(|(id, time_us, lead_us)| create_record(id, time_us, lead_us)),
+            ),
             FORMAT_VERSION => Some(decode(content)),
             _ => None,
         }
@@ -64,6 +73,7 @@ mod tests {
             boot_id: 0x0201,
             boot_time_us: -2,
             lead_us: 0,
+            has_time_daemon: false,
         };
         let content = [&[1, 2][..], &[0; 14], &[254], &[255; 7]].concat();
         assert_eq!(ClockRecord::decode_version(1, &content), Some(Ok(record)));
@@ -71,6 +81,12 @@ mod tests {
             lead_us: 3,
             ..record
         };
-        assert_eq!(encode(&record), [&content[..], &[3], &[0; 7]].concat());
+        let content = [&content[..], &[3], &[0; 7]].concat();
+        assert_eq!(ClockRecord::decode_version(2, &content), Some(Ok(record)));
+        let record = ClockRecord {
+            has_time_daemon: true,
+            ..record
+        };
+        assert_eq!(encode(&record), [&content[..], &[1]].concat());
     }
 }

@@ -78,6 +78,8 @@ pub(super) struct LocalTimes {
     pub last_block_us: Option<i64>,
     /// Whether the operators have confirmed the wall clock.
     pub is_confirmed: bool,
+    /// Whether the estimate depends on a wall clock that its time daemon has not synchronized yet.
+    pub awaits_synchronization: bool,
 }
 
 impl LocalTimes {
@@ -105,7 +107,8 @@ impl LocalTimes {
         let offset_us = self.estimate_offset_us();
         let gap_us = offset_us.saturating_sub(self.last_block_us.unwrap_or(offset_us));
         let is_plausible = (0..=MAX_UNCONFIRMED_GAP_US).contains(&gap_us)
-            && self.compute_collator_lead_us(offset_us).is_none();
+            && self.compute_collator_lead_us(offset_us).is_none()
+            && !self.awaits_synchronization;
         (self.is_confirmed || is_plausible).then_some(offset_us)
     }
 }
@@ -327,6 +330,7 @@ mod tests {
                 collator_clock_us: Some(collator_us),
                 last_block_us: Some(-9),
                 is_confirmed,
+                awaits_synchronization: false,
             };
             assert_eq!(times.propose_offset_us(), expected, "{times:?}");
         }
@@ -400,6 +404,7 @@ mod tests {
                 collator_clock_us: None,
                 last_block_us: Some(0),
                 is_confirmed,
+                awaits_synchronization: false,
             };
             assert_eq!(times.propose_offset_us(), expected, "{times:?}");
         }

@@ -395,3 +395,71 @@ fn payments_resume_with_the_blocks_after_a_reboot_of_a_chain_that_was_ahead_of_t
         wait_for_answer(cluster, payment, PaymentStatus::Settled, RESUME_TIMEOUT_MS).await;
     });
 }
+
+/// Lets a time daemon synchronize every clock, and waits until that is in the logs.
+async fn start_time_daemons(cluster: &Cluster) {
+    cluster.wait_for_blocks(4, 10_000).await;
+    (cluster.chain.list_nodes().iter()).for_each(|id| cluster.synchronize_clock(*id));
+    cluster.wait_for_blocks(4, 10_000).await;
+}
+
+#[test]
+fn expired_payment_stays_void_after_reboots_before_the_clocks_are_synchronized() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        start_time_daemons(cluster).await;
+        let nodes = cluster.chain.list_nodes();
+        // Each node runs once with an unsynchronized clock, and must still remember its daemon.
+        for id in &nodes {
+            cluster.start_fault(&[*id], Fault::PowerLoss, 500);
+            cluster.sleep_ms(6_000).await;
+        }
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let recipient = Recipient {
+            address: cluster.chain.get_address(SOURCE, 1),
+            amount: 1,
+        };
+        // It expires after 20 s.
+        let content = cluster.create_content(key, Action::Transfers(vec![recipient]));
+        reboot_with_lag(cluster, &nodes, 40_000).await;
+        let payment = cluster.submit_content(&content, key);
+        cluster.sleep_ms(10_000).await;
+        assert_eq!(cluster.clients.get_answer(payment), None);
+
+        nodes.iter().for_each(|id| cluster.synchronize_clock(*id));
+        assert!(shard_resumes_within(cluster, RESUME_TIMEOUT_MS).await);
+        wait_for_answer(cluster, payment, PaymentStatus::Expired, 10_000).await;
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+    });
+}
+
+#[test]
+fn one_confirmation_starts_hosts_whose_time_daemons_were_removed() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        start_time_daemons(cluster).await;
+        let nodes = cluster.chain.list_nodes();
+        reboot_with_lag(cluster, &nodes, 0).await;
+        assert!(!shard_resumes_within(cluster, 10_000).await);
+        for id in &nodes {
+            (rubicon_store::Confirmation::Clock.write_file(&cluster.get_disk(*id))).unwrap();
+        }
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+        cluster.wait_for_blocks(4, 10_000).await;
+        reboot_with_lag(cluster, &nodes, 0).await;
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+    });
+}
+
+#[test]
+fn restart_without_a_reboot_needs_no_synchronized_clock() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        start_time_daemons(cluster).await;
+        let nodes = cluster.chain.list_nodes();
+        for id in &nodes {
+            cluster.start_fault(&[*id], Fault::PowerLoss, 500);
+            cluster.sleep_ms(6_000).await;
+        }
+        cluster.start_fault(&nodes, Fault::Kill, 3_000);
+        cluster.sleep_ms(3_000).await;
+        settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+    });
+}

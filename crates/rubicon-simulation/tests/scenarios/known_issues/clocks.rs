@@ -10,7 +10,7 @@ use crate::{
     clocks::{reboot_all_but_the_only_collator, reboot_with_lag},
 };
 
-/// suspected-3: such a reboot is indistinguishable from a shorter stop with right clocks.
+/// suspected-3: without a time daemon, such a reboot is indistinguishable from a shorter stop with right clocks.
 #[test]
 #[should_panic(expected = "a payment executed 26 s after its expiry")]
 fn expired_payment_stays_void_after_a_reboot_with_slow_clocks() {
