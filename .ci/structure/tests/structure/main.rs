@@ -1,5 +1,6 @@
 //! Checks the workspace against the section "Crates" of `docs/architecture.md`.
 
+mod legacy;
 mod modules;
 
 use std::{
@@ -72,6 +73,11 @@ fn read_modules(crate_name: &str) -> Modules {
     Modules::read(&get_path(&format!("crates/{crate_name}/src")))
 }
 
+/// Whether `path` is one of `prefixes`, or inside one.
+fn has_prefix(prefixes: &[&str], path: &str) -> bool {
+    (prefixes.iter()).any(|prefix| format!("{path}::").starts_with(&format!("{prefix}::")))
+}
+
 #[test]
 fn every_crate_has_a_layer() {
     let entries = fs::read_dir(get_path("crates")).unwrap();
@@ -114,9 +120,6 @@ fn state_machines_and_their_drivers_have_no_import_cycle() {
 
 #[test]
 fn state_machines_name_no_io_clock_lock_or_task() {
-    let has_prefix = |prefixes: &[&str], path: &str| {
-        (prefixes.iter()).any(|prefix| format!("{path}::").starts_with(&format!("{prefix}::")))
-    };
     for (crate_name, root) in [
         ("rubicon-master", "crate"),
         ("rubicon-shard", "crate"),
