@@ -65,6 +65,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Witnesses](witnesses.md) | Recognizing a stale quorum from chain evidence |
 | [Fork detection](fork-detection.md) | Showing that a new tip descends from the known one |
 | [Recovery](recovery.md) | Why a recovery replaces every store |
+| [Recovery drills](recovery-drills.md) | Why a drill's epoch start cannot undo the live chain |
 | [Recovery evidence](recovery-evidence.md) | What a recovery accepts as proof that nothing was lost |
 | [Epoch changes](epoch-changes.md) | Epoch ids, and entering an epoch of a stopped chain |
 | [Changing members](changing-members.md) | Identity and addresses of joining processes, and replacing every member under load |

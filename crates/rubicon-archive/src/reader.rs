@@ -7,6 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rubicon_consensus::RecoveryVerdict;
 use rubicon_engine::{Application, Block, Engine, EngineOf};
 use rubicon_master::{
     BlockSummary, FinalMasterBlock, FinalityError, FinalityVerifier, MasterState, StateProof,
@@ -58,7 +59,11 @@ struct ReaderState<A> {
     master_streams: StreamReaders<MasterObject>,
     shard_streams: StreamReaders<ShardObject>,
     object_ends: ObjectEnds,
+    /// Reviews each stored recovery, if the reader belongs to an indexer. Clones share it.
+    start_filter: SharedFilter,
 }
+
+type SharedFilter = Arc<std::sync::OnceLock<Arc<crate::history::StartFilter>>>;
 
 pub(crate) fn format_epoch_start_name(epoch: u32) -> String {
     format!("{}/start", format_epoch_directory(epoch))
@@ -75,6 +80,7 @@ impl<A: Application> ArchiveReader<A> {
             verifier,
             DamagePolicy::Strict,
             ObjectEnds::default(),
+            SharedFilter::default(),
         )
     }
 
@@ -107,7 +113,12 @@ impl<A: Application> ArchiveReader<A> {
             verifier.clone(),
             damage_policy,
             self.0.object_ends.clone(),
+            self.0.start_filter.clone(),
         )
+    }
+
+    pub(crate) fn set_start_filter(&self, filter: Arc<crate::history::StartFilter>) {
+        self.0.start_filter.get_or_init(|| filter);
     }
 
     pub(crate) fn apply_damage_policy<T>(&self, result: Result<Option<T>>) -> Result<Option<T>> {
@@ -132,6 +143,7 @@ impl<A: Application> ArchiveReader<A> {
         verifier: FinalityVerifier,
         damage_policy: DamagePolicy,
         object_ends: ObjectEnds,
+        start_filter: SharedFilter,
     ) -> Self {
         Self(Arc::new(ReaderState {
             application,
@@ -145,6 +157,7 @@ impl<A: Application> ArchiveReader<A> {
             master_streams: Mutex::default(),
             shard_streams: Mutex::default(),
             object_ends,
+            start_filter,
         }))
     }
 
@@ -174,8 +187,15 @@ impl<A: Application> ArchiveReader<A> {
             let Some(start) = start? else {
                 break;
             };
+            let starts = [start];
+            // The archive is the only source while the validators are down.
+            if let Some(filter) = self.0.start_filter.get()
+                && filter.review_start(self.verifier(), &starts).await == RecoveryVerdict::Refused
+            {
+                break;
+            }
             self.verifier()
-                .add_epoch_starts(&[start])
+                .add_epoch_starts(&starts)
                 .map_err(|error| ArchiveError::new_invalid(name, error))?;
         }
         Ok(self.verifier().list_epoch_starts())

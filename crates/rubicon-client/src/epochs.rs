@@ -1,16 +1,23 @@
 //! Follows epoch changes, each signed by the validators of the epoch before.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use rubicon_types::{ApprovedEpochStart, BaseConfig, EpochConfig, decode};
+use futures::future::join_all;
+use rubicon_types::{ApprovedEpochStart, BaseConfig, EpochConfig, EpochError, decode};
+use tokio::time::timeout;
 
 use crate::{
     Client, ClientError, Code,
     evidence::{ProofError, Verifier},
     hedging::{call_any, call_for_evidence},
     proto::GetEpochStartsRequest,
+    routing::fetch_state_proof,
     server::{Server, Stub},
 };
+
+/// How many collators show their newest block before a recovery is accepted from one server.
+const MAX_COMPARED_SOURCES: usize = 8;
+const COMPARISON_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Client {
     /// The configuration with which the newest verified epoch started.
@@ -46,7 +53,7 @@ impl Client {
             });
             let starts: Vec<ApprovedEpochStart> =
                 decode(&response.await?.starts).map_err(ClientError::from_response)?;
-            (self.verifier().finality().add_epoch_starts(&starts)).map_err(|error| {
+            (add_server_starts(&starts, self.verifier(), &servers).await).map_err(|error| {
                 let message =
                     format!("the server's chain is not the one that was verified earlier: {error}");
                 ClientError::new(Code::FailedPrecondition, message)
@@ -73,7 +80,7 @@ impl Client {
             outcome => return Ok(outcome?),
         };
         call_for_evidence(&self.list_master_sources(), |stub| async move {
-            fetch_epoch_starts(stub, self.verifier()).await?;
+            fetch_epoch_starts(stub, self.verifier(), &self.list_master_sources()).await?;
             match self.get_base_config().epoch >= epoch {
                 true => Ok(()),
                 false => Err(ClientError::new(
@@ -91,6 +98,7 @@ impl Client {
 pub(crate) async fn fetch_epoch_starts(
     mut stub: Stub,
     verifier: &Verifier,
+    sources: &[Arc<Server>],
 ) -> Result<(), ClientError> {
     let finality = verifier.finality();
     loop {
@@ -100,9 +108,35 @@ pub(crate) async fn fetch_epoch_starts(
             .await?;
         let starts: Vec<_> =
             decode(&response.get_ref().starts).map_err(ClientError::from_response)?;
-        (finality.add_epoch_starts(&starts)).map_err(ClientError::from_response)?;
+        (add_server_starts(&starts, verifier, sources).await)
+            .map_err(ClientError::from_response)?;
         if finality.latest_epoch().number() < first_epoch {
             return Ok(());
         }
     }
+}
+
+/// Adds the `starts` of one server. A Byzantine collator may hold that of a recovery drill, so before
+/// each new recovery, `verifier` gets the newest blocks of `sources`, which refute such a one.
+async fn add_server_starts(
+    starts: &[ApprovedEpochStart],
+    verifier: &Verifier,
+    sources: &[Arc<Server>],
+) -> Result<(), EpochError> {
+    for approved in starts {
+        if sources.len() > 1
+            && approved.start.get_knowledge().is_some()
+            && verifier.finality().is_signed_successor(approved)
+        {
+            let observe_state = async |source: &Arc<Server>| {
+                let proof = fetch_state_proof(source).await?;
+                (proof.summary().epoch < approved.start.config.epoch)
+                    .then(|| verifier.verify_state(proof))
+            };
+            let calls = sources.iter().take(MAX_COMPARED_SOURCES).map(observe_state);
+            let _ = timeout(COMPARISON_TIMEOUT, join_all(calls)).await;
+        }
+        verifier.add_received_starts(std::slice::from_ref(approved))?;
+    }
+    Ok(())
 }

@@ -25,7 +25,7 @@ use crate::{
     epochs::fetch_epoch_starts,
     evidence::{MasterPosition, ProofError, Verifier, check_condition},
     proto::{MasterSummary, WatchRoutingRequest},
-    server::{Backoff, Server},
+    server::{Backoff, Server, Stub},
 };
 
 const WATCHER_COUNT: usize = 4;
@@ -195,6 +195,10 @@ impl Publisher {
         }
     }
 
+    async fn fetch_starts(&self, stub: Stub) -> Result<(), ClientError> {
+        fetch_epoch_starts(stub, &self.verifier, &self.list_sources()).await
+    }
+
     /// Publishes `message` if it is newer and valid, and returns the newest state. `is_update` says
     /// that the source sent it after another, so that its block is new.
     async fn adopt_message(
@@ -287,7 +291,7 @@ async fn discover_collators(publisher: Arc<Publisher>) {
 /// make a gateway look ready although it reaches no collator.
 async fn adopt_later_epoch(source: &Server, publisher: &Publisher) -> Result<(), ClientError> {
     let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
-    fetch_epoch_starts(stub.clone(), &publisher.verifier).await?;
+    publisher.fetch_starts(stub.clone()).await?;
     let known_epoch = (publisher.states.borrow().as_ref()).map(|state| state.config.epoch);
     if known_epoch < Some(publisher.verifier.finality().latest_epoch().number()) {
         let mut messages = stub
@@ -299,6 +303,13 @@ async fn adopt_later_epoch(source: &Server, publisher: &Publisher) -> Result<(),
         }
     }
     Ok(())
+}
+
+/// The unverified newest master state of `source`.
+pub(crate) async fn fetch_state_proof(source: &Server) -> Option<rubicon_master::StateProof> {
+    let mut stub = (source.get_call_stub()).max_decoding_message_size(MAX_SUMMARY_BYTES);
+    let response = stub.watch_routing(create_proof_request()).await.ok()?;
+    decode(&response.into_inner().message().await.ok()??.proof).ok()
 }
 
 fn create_proof_request() -> WatchRoutingRequest {
@@ -314,7 +325,7 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
     let mut deadline = Instant::now() + SILENCE_TIMEOUT;
     let subscribe = async {
         // A recovery can restart at a lower master height, which only its epoch start shows.
-        let _ = fetch_epoch_starts(stub.clone(), &publisher.verifier).await;
+        let _ = publisher.fetch_starts(stub.clone()).await;
         Ok::<_, ClientError>(stub.watch_routing(create_proof_request()).await?)
     };
     let Ok(response) = timeout_at(deadline, subscribe).await else {
@@ -334,11 +345,7 @@ async fn watch_source(source: &Server, publisher: &Publisher) -> Result<(), Clie
         let adopt = || publisher.adopt_message(&message, previous_height.is_some());
         let mut result = adopt().await;
         if let Err(ProofError::UnknownEpoch(_)) = result {
-            let _ = timeout_at(
-                deadline,
-                fetch_epoch_starts(stub.clone(), &publisher.verifier),
-            )
-            .await;
+            let _ = timeout_at(deadline, publisher.fetch_starts(stub.clone())).await;
             result = adopt().await;
         }
         let newest = match result {

@@ -10,12 +10,16 @@ use rubicon_master::{FinalityVerifier, ProvenBlock, StateProof};
 use rubicon_network::{Channel, Requests, UNLISTED_NODE};
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
-use rubicon_types::{ApprovedEpochStart, Genesis, NodeId, Role, StartReason, decode, encode};
+use rubicon_types::{
+    ApprovedEpochStart, BlockCoverage, Genesis, MonotonicMs, NodeId, Role, StartReason, decode,
+    encode,
+};
 
 use crate::{
+    RecoveryVerdict,
     chain::Chain,
     committed::CommittedChain,
-    message::EpochRequest,
+    message::{EpochPosition, EpochRequest},
     node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
     refresh::has_recent_head,
@@ -36,6 +40,10 @@ const MIN_OUTDATED_HEAD_AGE_MS: u64 = 2_000;
 const UNLISTED_POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a process that has learned a start waits for the block before it.
 const LAST_BLOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a recovery without a verdict keeps a starting validator from voting. It exceeds one review.
+const REVIEW_TIMEOUT_MS: u64 = 6_000;
+/// How often a process that is not synced asks whether the chain has taken its last recovery.
+const DRILL_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 
 /// The epochs that one log shows.
 pub struct StoredEpochs {
@@ -82,9 +90,10 @@ pub fn append_epoch_starts(
 /// Verifies `starts`, and signals that the process must enter a later epoch, restart or stop.
 pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochStart]) {
     let epochs = &chain.epochs;
-    for approved in starts {
+    for (index, approved) in starts.iter().enumerate() {
         if epochs.verified.is_signed_successor(approved)
-            && !(extends_head(chain, approved).await
+            && !(accept_recovery(chain, &starts[index..]).await
+                && extends_head(chain, approved).await
                 && epochs.require_version(&approved.start.config.as_ref().into()))
         {
             break;
@@ -115,6 +124,48 @@ pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochS
         "epoch start logged"
     );
     epochs.is_restart_due.send_replace(true);
+}
+
+/// False if the first of `starts` is a recovery that the chain may not have taken.
+async fn accept_recovery(chain: &Chain, starts: &[ApprovedEpochStart]) -> bool {
+    let (epochs, start, head) = (&chain.epochs, &starts[0].start, chain.get_head().state);
+    if start.reason != StartReason::Recovery {
+        return true;
+    }
+    // The host's checkpoint ends with no recovery, so a later change of members confirms this one.
+    if epochs.trusted_starts.contains(&starts[0]) {
+        return !start.is_proposed_before(head.time_ms);
+    }
+    if start.classify_block(head.height, head.time_ms) == BlockCoverage::Known {
+        *epochs.review_deadline_ms.lock() = chain.node.monotonic_ms() + REVIEW_TIMEOUT_MS;
+    }
+    let review =
+        (epochs.reviewer).review_start(&epochs.verified, starts, (head.height, head.time_ms));
+    let verdict = review.await;
+    if verdict == RecoveryVerdict::Refused {
+        *epochs.review_deadline_ms.lock() = MonotonicMs::ZERO;
+    }
+    // The head may have advanced during the review.
+    verdict == RecoveryVerdict::Accepted
+        && !start.is_proposed_before(chain.get_head().state.time_ms)
+}
+
+/// Explains why a process that has started on the data directory of a drill does not sync.
+async fn detect_drill(chain: Arc<Chain>) {
+    let epochs = &chain.epochs;
+    while !chain.is_synced() {
+        chain.node.runtime.sleep(DRILL_CHECK_INTERVAL).await;
+        let result = match chain.is_synced() {
+            true => Ok(()),
+            false => epochs.reviewer.check_last_recovery(&epochs.entered).await,
+        };
+        let reason = (result.err()).map(|reason| format!("{reason}; empty the data directory"));
+        if let (None, Some(reason)) = (&*epochs.drill_reason.lock(), &reason) {
+            tracing::error!(reason, "cannot follow the master chain");
+        }
+        *epochs.drill_reason.lock() = reason;
+    }
+    *epochs.drill_reason.lock() = None;
 }
 
 /// False if `approved` is a reconfiguration that excludes a final block of this process. The process
@@ -159,6 +210,7 @@ pub(crate) fn start_serving(chain: &Arc<CommittedChain>) {
 pub(crate) fn start_polling(chain: &Arc<Chain>) {
     (chain.node.runtime).spawn("epoch_poll", poll_peers(Arc::clone(chain)));
     (chain.node.runtime).spawn("unlisted_poll", poll_unlisted_peers(Arc::clone(chain)));
+    (chain.node.runtime).spawn("drill_check", detect_drill(Arc::clone(chain)));
 }
 
 /// Returns whether the record is durable. The store reports its own failure.
@@ -194,6 +246,14 @@ async fn serve_requests(chain: Arc<CommittedChain>, mut requests: Requests) {
                 encode(&Vec::from_iter(starts.take(MAX_STARTS_PER_RESPONSE)))
             }
             Ok(EpochRequest::State) => encode(&chain.get_head().prove_state()),
+            Ok(EpochRequest::Position { epoch }) => {
+                let head = chain.get_head().state;
+                encode(&EpochPosition {
+                    epoch_id: chain.epochs.verified.get_epoch(epoch).map(|epoch| epoch.id),
+                    height: head.height,
+                    time_ms: head.time_ms,
+                })
+            }
             Err(_) => continue,
         };
         responder.respond(response.into());

@@ -162,6 +162,14 @@ impl MasterChain {
         self.chain.is_synced()
     }
 
+    /// Whether the process knows a recovery and has not synced, so that it may run on the data of a drill.
+    pub fn has_unconfirmed_recovery(&self) -> bool {
+        !self.is_synced()
+            && !self.chain.is_halted()
+            && (self.finality().iter_starts_after(0))
+                .any(|approved| approved.start.reason == rubicon_types::StartReason::Recovery)
+    }
+
     /// The evidence with which this process has halted, if it has.
     pub fn get_fork_evidence(&self) -> Option<Arc<ForkEvidence>> {
         self.chain.get_fork_evidence()
@@ -171,6 +179,9 @@ impl MasterChain {
     pub fn check_readiness(&self) -> Result<(), String> {
         if let Some(evidence) = self.get_fork_evidence() {
             return Err(evidence.to_string());
+        }
+        if let Some(reason) = self.chain.epochs.drill_reason.lock().clone() {
+            return Err(reason);
         }
         if let Some(reason) = self.chain.get_wait_reason() {
             return Err(reason.to_string());

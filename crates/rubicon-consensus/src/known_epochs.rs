@@ -1,10 +1,14 @@
 //! Which epochs a process knows, and which of them it can enter without a restart.
 
+use parking_lot::Mutex;
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{
-    ApprovedEpochStart, BaseConfig, Genesis, PROTOCOL_VERSION, StartReason, is_test_version,
+    ApprovedEpochStart, BaseConfig, Genesis, MonotonicMs, PROTOCOL_VERSION, StartReason,
+    is_test_version,
 };
 use tokio::sync::{Notify, OnceCell, watch};
+
+use crate::RecoveryReviewer;
 
 pub(crate) struct KnownEpochs {
     /// The epochs up to the one in which the process runs.
@@ -21,11 +25,21 @@ pub(crate) struct KnownEpochs {
     pub trusted_starts: Vec<ApprovedEpochStart>,
     /// Set once they have been installed or refused.
     pub trusted_starts_check: OnceCell<()>,
+    pub reviewer: RecoveryReviewer,
+    /// Until then, a starting validator does not vote, because it may yet take a recovery.
+    pub review_deadline_ms: Mutex<MonotonicMs>,
+    /// Why the logged epochs are not those of the running chain, if the validators have shown that.
+    pub drill_reason: Mutex<Option<String>>,
     supports_test_version: bool,
 }
 
 impl KnownEpochs {
-    pub fn new(genesis: &Genesis, entered: FinalityVerifier, supports_test_version: bool) -> Self {
+    pub fn new(
+        genesis: &Genesis,
+        entered: FinalityVerifier,
+        reviewer: RecoveryReviewer,
+        supports_test_version: bool,
+    ) -> Self {
         let verified = FinalityVerifier::new(genesis);
         (verified.add_epoch_starts(&entered.list_epoch_starts()))
             .expect("these starts have been verified");
@@ -37,6 +51,9 @@ impl KnownEpochs {
             upgrade_reason: watch::Sender::new(None),
             trusted_starts: Vec::new(),
             trusted_starts_check: OnceCell::new(),
+            reviewer,
+            review_deadline_ms: Mutex::default(),
+            drill_reason: Mutex::default(),
             supports_test_version,
         }
     }

@@ -29,6 +29,7 @@ mod node;
 mod offline;
 mod provider;
 mod record;
+mod recovery_review;
 mod refresh;
 mod runner;
 mod schedule;
@@ -69,6 +70,7 @@ pub use offline::{
     append_checkpoint, append_final_block, list_stored_blocks, read_finalize_vote_view,
     read_fork_evidence, read_stored_block, read_stored_checkpoints, read_stored_notarizations,
 };
+pub use recovery_review::{RecoveryReviewer, RecoveryVerdict};
 pub use schedule::TERM_LENGTH;
 pub use witness::Witness;
 
@@ -183,7 +185,12 @@ async fn recover_chain(
         }
         None => FinalityVerifier::new(&parts.genesis),
     };
-    let mut epochs = KnownEpochs::new(&parts.genesis, finality, parts.supports_test_version);
+    let mut epochs = KnownEpochs::new(
+        &parts.genesis,
+        finality,
+        RecoveryReviewer::new(parts.runtime.clone(), parts.network.clone()),
+        parts.supports_test_version,
+    );
     epochs.trusted_starts = parts.trusted_starts;
     let chain = CommittedChain::recover(
         parts.runtime,

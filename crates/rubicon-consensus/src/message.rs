@@ -177,6 +177,19 @@ pub(crate) enum EpochRequest {
     Starts { known_epoch: u32 },
     /// The response is an `Option<StateProof>` of the head, which names the members' processes.
     State,
+    /// The response is an [`EpochPosition`].
+    Position { epoch: u32 },
+}
+
+/// Where a process stands with respect to the start of one epoch. Nothing proves it.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct EpochPosition {
+    /// The id of that epoch, if the process knows a start of it.
+    pub epoch_id: Option<rubicon_types::Hash>,
+    /// The height of its head.
+    pub height: u64,
+    /// The time of its head.
+    pub time_ms: u64,
 }
 
 /// What takes the requester to the provider's head.

@@ -303,6 +303,17 @@ impl FinalityVerifier {
         })
     }
 
+    /// Whether recoveries have dropped the block although it is later than all that their signers
+    /// knew, so that no plan has listed its payments.
+    pub fn is_unknowingly_abandoned(&self, summary: &BlockSummary) -> bool {
+        let starts = (self.iter_starts_after(summary.epoch)).map(|approved| &approved.start);
+        self.is_abandoned(summary)
+            && !self.is_retired(summary.epoch)
+            && (starts.filter(|start| start.reason == StartReason::Recovery)).all(|start| {
+                (start.get_knowledge()).is_some_and(|known| known.known_until_ms < summary.time_ms)
+            })
+    }
+
     /// Whether the fault model no longer excludes a forged block of `epoch`. A quorum of it or of a
     /// later epoch, which can finalize a descendant, may then consist of validators that have left and
     /// as many as may be faulty in the latest epoch.
@@ -347,7 +358,7 @@ impl FinalityVerifier {
     }
 
     /// Like [`Self::verify_proof`], even for a block that an epoch start excludes.
-    pub(crate) fn verify_signatures(
+    pub fn verify_signatures(
         &self,
         summary: &BlockSummary,
         proof: &FinalityProof,

@@ -224,7 +224,9 @@ impl ForkEvidence {
             && let Some(first) = starts.first()
         {
             let common_epoch = first.start.config.epoch.saturating_sub(1);
-            return verifier.is_retired(common_epoch)
+            // A recovery that was proposed before a block of this branch is a drill's.
+            return first.start.is_proposed_before(self.known.summary.time_ms)
+                || verifier.is_retired(common_epoch)
                 || (verifier.iter_starts_after(common_epoch))
                     .any(|approved| approved.start.reason == StartReason::Recovery);
         }
@@ -251,6 +253,11 @@ impl ForkDetector {
     /// The evidence of a fork that no known recovery has resolved.
     pub fn get_evidence(&self, verifier: &FinalityVerifier) -> Option<Arc<ForkEvidence>> {
         (self.evidence.clone()).filter(|evidence| !evidence.is_resolved(verifier))
+    }
+
+    /// The `time_ms` of the highest block, or 0.
+    pub fn get_newest_time_ms(&self) -> u64 {
+        (self.blocks.last_key_value()).map_or(0, |(_, block)| block.summary.time_ms)
     }
 
     /// The highest block that came with its state.

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{ApprovedEpochStart, Checkpoint};
+use rubicon_types::{ApprovedEpochStart, Checkpoint, StartReason};
 
 use crate::{NodeSetup, files};
 
@@ -29,18 +29,35 @@ pub(crate) fn read_checkpoint_starts(path: &Path) -> Vec<ApprovedEpochStart> {
 }
 
 /// Like [`save_epochs`], but only once the members have changed. The replicas of a host share its file, and
-/// must not refuse a further recovery from an older backup.
+/// must neither refuse a further recovery from an older backup nor take a drill's from it. So it omits
+/// the recoveries after the last change of members.
 pub fn save_checkpoint(finality: &FinalityVerifier, path: &Path) -> Result<()> {
-    match finality.iter_epochs().count() > finality.iter_restart_epochs().count() {
-        true => save_epochs(finality, path),
-        false => Ok(()),
+    if finality.iter_epochs().count() == finality.iter_restart_epochs().count() {
+        return Ok(());
     }
+    let mut checkpoint = finality.create_checkpoint();
+    while let [.., previous, last] = &checkpoint.epoch_starts[..]
+        && last.start.reason == StartReason::Recovery
+        && last.start.config.validators == previous.start.config.validators
+    {
+        (checkpoint.epoch, checkpoint.epoch_id) =
+            (previous.start.config.epoch, last.start.previous_id);
+        checkpoint.epoch_starts.pop();
+    }
+    write_checkpoint(finality, &checkpoint, path)
 }
 
 /// Writes the epochs of `finality` to `path`, unless it has them or there is only that of the genesis.
 /// Fails if the file has an epoch that conflicts with them.
 pub fn save_epochs(finality: &FinalityVerifier, path: &Path) -> Result<()> {
-    let checkpoint = finality.create_checkpoint();
+    write_checkpoint(finality, &finality.create_checkpoint(), path)
+}
+
+fn write_checkpoint(
+    finality: &FinalityVerifier,
+    checkpoint: &Checkpoint,
+    path: &Path,
+) -> Result<()> {
     if checkpoint.epoch_starts.is_empty() {
         return Ok(());
     }
@@ -58,7 +75,7 @@ pub fn save_epochs(finality: &FinalityVerifier, path: &Path) -> Result<()> {
             path.display()
         );
     }
-    let text = serde_json::to_string_pretty(&checkpoint)?;
+    let text = serde_json::to_string_pretty(checkpoint)?;
     rubicon_api::write_atomically(path, |writer| writeln!(writer, "{text}"))
         .with_context(|| format!("cannot write {}", path.display()))
 }

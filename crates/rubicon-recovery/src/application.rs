@@ -42,6 +42,10 @@ impl Plan {
         let state = self
             .verify_data(&self.open_data(application).await?)
             .await?;
+        for config in list_local_replicas(&self.deployment)? {
+            (self.check_replica::<A>(&config).await)
+                .with_context(|| format!("cannot apply the plan to {}", config.name))?;
+        }
         record_applied_starts(&self.deployment, &starts, self.start.config.epoch)?;
         let mut names = UpdatedProcesses::default();
         // A recovery cancels a pending change of members.
@@ -83,6 +87,27 @@ impl Plan {
             }
         }
         Ok(names)
+    }
+
+    /// Fails if the process holds a final block that is later than the plan, and not of its chain.
+    async fn check_replica<A: Application>(&self, config: &NodeConfig) -> Result<()> {
+        let genesis = &self.deployment.genesis;
+        let Ok(DataDirectory { store, records, .. }) =
+            DataDirectory::<A>::open(&config.data_directory, genesis)
+        else {
+            return Ok(());
+        };
+        let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
+        let has_start = (epochs.finality.get_epoch(self.start.config.epoch))
+            .is_some_and(|epoch| epoch.id == self.start.hash());
+        let newest =
+            rubicon_consensus::list_stored_blocks(&records).max_by_key(|(height, _)| *height);
+        if let Some((height, location)) = newest.filter(|_| !has_start)
+            && let Some(newest) = rubicon_consensus::read_stored_block(&store, location).await
+        {
+            self.check_stopped_chain(height, newest.block.summarize().time_ms)?;
+        }
+        Ok(())
     }
 
     /// The record that the process `name` has had a store of the new epoch.

@@ -74,13 +74,19 @@ fn get_signed_start_path(deployment: &Deployment, epoch: u32) -> PathBuf {
     (deployment.directory.join(APPROVALS_DIRECTORY)).join(format!("epoch-{epoch}-start.json"))
 }
 
-/// Gives `start` the nonce of an interrupted `resume`, or records it for the next one.
+/// Gives `start` the nonce and proposal time of an interrupted `resume`, or records them for the next one.
 pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Result<()> {
     let path = get_signed_start_path(deployment, start.config.epoch);
-    if path.exists()
-        && let Some(nonce) = files::read_json::<EpochStart>(&path)?.get_nonce()
-    {
-        start.set_nonce(nonce);
+    if path.exists() {
+        let earlier: EpochStart = files::read_json(&path)?;
+        if let Some(nonce) = earlier.get_nonce() {
+            start.set_nonce(nonce);
+        }
+        if let (Some(earlier), Some(current)) = (earlier.get_knowledge(), start.get_knowledge())
+            && earlier.known_until_ms == current.known_until_ms
+        {
+            start.set_knowledge(earlier);
+        }
     }
     files::write_json(&path, start)
 }
@@ -238,6 +244,9 @@ impl Plan {
             list_branches(&sources).await?,
             self.trace_parent(&sources).await?,
         );
+        for branch in &branches {
+            self.check_stopped_chain(branch.tip.height, branch.tip.time_ms)?;
+        }
         let dropped = DroppedHistory::find(&branches, &chosen, state).await?;
         let loss = dropped.measure_loss();
         loss.check_consent(drops_final_blocks)?;
@@ -248,6 +257,15 @@ impl Plan {
             .await?;
         self.check_payments_hash()?;
         Ok((loss, unconfirmed_count))
+    }
+
+    /// Fails if the final master block with `height` and `time_ms` is later than the proposal.
+    pub(crate) fn check_stopped_chain(&self, height: u64, time_ms: u64) -> Result<()> {
+        ensure!(
+            !self.start.is_proposed_before(time_ms),
+            "final master block {height} with time_ms {time_ms} is later than the plan, so the chain has continued without              it, as after a drill; stop the chain and propose again, or move that data away if its branch is abandoned"
+        );
+        Ok(())
     }
 
     pub(crate) fn check_epoch(&self, sources: &Sources<impl Application>) -> Result<()> {

@@ -8,6 +8,8 @@ use rubicon_indexer::{IndexSnapshot, IndexedMasterBlock};
 use rubicon_master::{FinalityVerifier, ForkEvidence};
 use rubicon_types::{Genesis, Hash, Header};
 
+use crate::loss::is_at_stake;
+
 /// The index in one data directory.
 pub(crate) struct IndexSource {
     pub path: PathBuf,
@@ -46,9 +48,12 @@ impl IndexSource {
             let block = self.snapshot.find_master_block(end_height).await;
             match block.with_context(|| describe_failure(&self.path))? {
                 Some(block)
-                    if !self
-                        .finality
-                        .is_final_on_any_branch(&block.proven.summary, &block.proven.finality) =>
+                    if !is_at_stake(
+                        &self.finality,
+                        &block.proven.summary,
+                        &block.proven.finality,
+                        false,
+                    ) =>
                 {
                     end_height = block.proven.summary.height;
                 }

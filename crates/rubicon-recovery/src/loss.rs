@@ -6,16 +6,41 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use rubicon_master::{MAX_ANCESTOR_TIMES, MAX_OUTAGES};
+use rubicon_master::{
+    BlockSummary, FinalityProof, FinalityVerifier, MAX_ANCESTOR_TIMES, MAX_OUTAGES,
+};
 use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS, ShardId};
 use serde::Serialize;
 
 use crate::resend_rules::MAX_REFUSED_RANGES;
 
-/// The other entries are the ancestor times, the resumptions, the refused expiries, the nonce and the payments hash.
+/// The other entries are the ancestor times, the resumptions, the refused expiries, the nonce, the payments hash and the signers' knowledge.
 const MAX_ABANDONED_BLOCKS: usize =
-    MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - MAX_REFUSED_RANGES - 2;
+    MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - MAX_REFUSED_RANGES - 3;
 pub(crate) const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
+
+/// Whether the block was final, and an earlier recovery, such as a drill, has dropped it unknowingly.
+pub(crate) fn is_unlisted_block(
+    finality: &FinalityVerifier,
+    summary: &BlockSummary,
+    proof: &FinalityProof,
+) -> bool {
+    finality.is_unknowingly_abandoned(summary) && finality.verify_signatures(summary, proof).is_ok()
+}
+
+/// Whether a recovery must keep or list the block. If its source `has_unlisted_tip`, no earlier
+/// recovery has decided on that branch.
+pub(crate) fn is_at_stake(
+    finality: &FinalityVerifier,
+    summary: &BlockSummary,
+    proof: &FinalityProof,
+    has_unlisted_tip: bool,
+) -> bool {
+    (has_unlisted_tip
+        || !finality.is_abandoned(summary)
+        || finality.is_unknowingly_abandoned(summary))
+        && finality.verify_signatures(summary, proof).is_ok()
+}
 
 /// The known final history that a recovery drops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]

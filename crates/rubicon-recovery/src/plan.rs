@@ -12,8 +12,8 @@ use rubicon_master::{BlockSummary, FinalityVerifier, MasterState};
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, RETIRED_DIRECTORY_PREFIX, Store, StoreConfig};
 use rubicon_types::{
-    ApprovedEpochStart, Epoch, EpochConfig, EpochStart, Genesis, ShardSet, StartReason, decode,
-    encode,
+    ApprovedEpochStart, Epoch, EpochConfig, EpochStart, Genesis, ShardSet, SignerKnowledge,
+    StartReason, decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -124,6 +124,11 @@ impl Plan {
         start.set_resumptions(list_resumptions(&candidate.state));
         start.set_payments_hash(hash_payments(&partial_directory)?);
         start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
+        let known_until_ms = survey.report.known_until_ms.unwrap_or(0);
+        start.set_knowledge(SignerKnowledge {
+            known_until_ms,
+            proposed_at_ms: known_until_ms.max(runtime.read_wall_clock_us() / 1000),
+        });
         add_resend_rules(&mut start, externals, candidate.state.time_ms);
         if choice.reuses_nonce {
             reuse_nonce(deployment, &mut start)?;

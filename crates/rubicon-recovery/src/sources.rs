@@ -26,6 +26,7 @@ use crate::{
     approval::add_applied_starts,
     branch::Branch,
     indexes::{IndexSource, check_migrated},
+    loss::{is_at_stake, is_unlisted_block},
     notarized::LastBlocks,
     plan::read_ancestors,
 };
@@ -192,9 +193,16 @@ impl<A: Application> Sources<A> {
                 return Ok(blocks);
             }
             let mut next = archive.read_tip(self.skips_damaged_objects).await?;
+            let has_unlisted_tip = (next.iter())
+                .any(|tip| is_unlisted_block(&self.finality, &tip.summary, &tip.proof));
             while let Some(block) = next.filter(|block| {
                 self.finality.is_dropped(&block.summary)
-                    && (self.finality).is_final_on_any_branch(&block.summary, &block.proof)
+                    && is_at_stake(
+                        &self.finality,
+                        &block.summary,
+                        &block.proof,
+                        has_unlisted_tip,
+                    )
             }) {
                 next = archive.read_master_block(block.summary.height - 1).await?;
                 blocks.push(block);
@@ -399,7 +407,7 @@ impl<A: Application> Sources<A> {
         Ok(())
     }
 
-    /// Skips the blocks that are not final, which includes those that an earlier recovery dropped.
+    /// Skips the blocks that are not final, and those that an earlier recovery knowingly dropped.
     async fn add_master_blocks(&mut self, directory: &mut DataDirectory<A>) {
         let (store, records) = (&directory.store, &directory.records);
         let mut blocks = rubicon_consensus::read_stored_blocks(store, records).await;
@@ -410,6 +418,9 @@ impl<A: Application> Sources<A> {
                 .iter()
                 .map(|(block, _)| (block.block.height, block.clone())),
         );
+        let has_unlisted_tip = (blocks.last_key_value()).is_some_and(|(_, tip)| {
+            is_unlisted_block(&self.finality, &tip.block.summarize(), &tip.proof)
+        });
         for block in blocks.into_values() {
             let proven = ProvenBlock::from(&*block);
             let hash = proven.summary.hash();
@@ -418,10 +429,12 @@ impl<A: Application> Sources<A> {
                 .get(&hash)
                 .is_none_or(|known| known.full.is_none())
             {
-                if !self
-                    .finality
-                    .is_final_on_any_branch(&proven.summary, &proven.finality)
-                {
+                if !is_at_stake(
+                    &self.finality,
+                    &proven.summary,
+                    &proven.finality,
+                    has_unlisted_tip,
+                ) {
                     continue;
                 }
                 self.blocks.insert(

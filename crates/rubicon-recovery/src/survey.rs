@@ -302,6 +302,11 @@ async fn find_restorable_state<A: Application>(branch: &Branch<'_, A>) -> Result
             );
             return Ok((None, vec![reason]));
         }
+        if finality.is_abandoned(&branch.tip) {
+            missing_data.push(format!(
+                "nothing, but the recovery that started epoch {number} did not know this branch, as in a drill; {START_HINT}"
+            ));
+        }
         height = min_height;
     }
     let state = search_states(branch, min_height..=height, &mut missing_data).await?;

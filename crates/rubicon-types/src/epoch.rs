@@ -66,7 +66,7 @@ pub struct EpochStart {
     /// The hash of that block, or the chain id at height 0.
     pub parent_hash: Hash,
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
-    /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce),
+    /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce), [knowledge](Self::set_knowledge),
     /// [payments hash](Self::set_payments_hash), [ancestor times](Self::set_ancestor_times),
     /// [resend rules](Self::set_resend_rules), [refused expiries](Self::set_refused_expiries)
     /// and [resumptions](Self::set_resumptions) here.

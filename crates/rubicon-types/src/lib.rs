@@ -76,7 +76,7 @@ pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, ProgressFilters,
     QueueKey,
 };
-pub use recovery_entries::{ResendRule, SenderFilter};
+pub use recovery_entries::{BlockCoverage, ResendRule, SenderFilter, SignerKnowledge};
 pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,

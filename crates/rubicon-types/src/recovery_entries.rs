@@ -16,6 +16,27 @@ const RESUMPTION_TAG: u8 = 4;
 const REFUSED_EXPIRY_TAG: u8 = 5;
 const SENDER_FILTER_TAG: u8 = 6;
 const ID_FILTER_TAG: u8 = 7;
+const KNOWLEDGE_TAG: u8 = 8;
+
+/// How far the signers of a recovery knew the chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SignerKnowledge {
+    /// The `time_ms` of the newest final master block in the proposer's sources.
+    pub known_until_ms: u64,
+    /// The proposer's wall clock, and at least `known_until_ms`. The chain had stopped by then.
+    pub proposed_at_ms: u64,
+}
+
+/// What the signers of a recovery knew of a final master block that is not of the recovered chain's later epochs.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum BlockCoverage {
+    /// Their sources reached it, so they kept it or knowingly dropped it.
+    Known,
+    /// It is later than their sources, so the recovery drops it without listing its payments.
+    Unknown,
+    /// It is also later than the proposal, so the chain has continued without the recovery.
+    AfterProposal,
+}
 
 /// Restricts the resend of an external that a recovery has dropped. Ids are [shortened](Self::shorten_id).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -101,6 +122,38 @@ impl EpochStart {
     /// Makes the id unique, so that two recoveries from one backup start different epochs.
     pub fn set_nonce(&mut self, nonce: u128) {
         self.set_values(NONCE_TAG, [nonce]);
+    }
+
+    /// How far the signers knew the chain. A recovery of release 0.6.0 or earlier does not say.
+    pub fn get_knowledge(&self) -> Option<SignerKnowledge> {
+        let (known_until_ms, proposed_at_ms) = split_value(self.iter_values(KNOWLEDGE_TAG).next()?);
+        Some(SignerKnowledge {
+            known_until_ms,
+            proposed_at_ms,
+        })
+    }
+
+    /// Lets a process tell the blocks that this recovery knowingly drops from those of a chain that went on.
+    pub fn set_knowledge(&mut self, knowledge: SignerKnowledge) {
+        let halves = (knowledge.known_until_ms, knowledge.proposed_at_ms);
+        self.set_values(KNOWLEDGE_TAG, [join_halves(halves)]);
+    }
+
+    /// Classifies the final master block with `height` and `time_ms`. Without
+    /// [knowledge](Self::get_knowledge), the signers count as having known only the kept heights.
+    pub fn classify_block(&self, height: u64, time_ms: u64) -> BlockCoverage {
+        match self.get_knowledge() {
+            Some(knowledge) if time_ms > knowledge.proposed_at_ms => BlockCoverage::AfterProposal,
+            Some(knowledge) if time_ms > knowledge.known_until_ms => BlockCoverage::Unknown,
+            None if height > self.parent_height => BlockCoverage::Unknown,
+            _ => BlockCoverage::Known,
+        }
+    }
+
+    /// Whether this is a recovery that was proposed before `time_ms`. A final block with that time,
+    /// outside the recovered chain, shows that the chain has continued without it.
+    pub fn is_proposed_before(&self, time_ms: u64) -> bool {
+        (self.get_knowledge()).is_some_and(|knowledge| knowledge.proposed_at_ms < time_ms)
     }
 
     /// The hash of the plan's list of dropped payments, unless the start has none.

@@ -270,6 +270,11 @@ impl<A: Application> Rubicon for CollatorService<A> {
         &self,
         request: Request<proto::GetEpochStartsRequest>,
     ) -> Reply<proto::GetEpochStartsResponse> {
+        if self.master.has_unconfirmed_recovery() {
+            return Err(Status::unavailable(
+                "this collator has not yet reached the validators of its last recovery",
+            ));
+        }
         let starts = rubicon_types::encode(
             &self
                 .master

@@ -182,7 +182,17 @@ impl<A: Application> Archiver<A> {
     async fn report_status(self) {
         loop {
             let tip_height = self.history.fetch_master_height().await;
+            // A validator on the same drill's data sends a valid state, but never a later one.
+            let has_advanced = tip_height > Some(self.status.borrow().tip_height);
+            let drill_reason = match has_advanced {
+                true => None,
+                false => self.history.check_last_recovery().await.err(),
+            };
+            if let (None, Some(reason)) = (&self.status.borrow().drill_reason, &drill_reason) {
+                tracing::error!(reason, "the archive is not that of the chain");
+            }
             self.status.send_modify(|status| {
+                status.drill_reason = drill_reason;
                 status.tip_height = tip_height.unwrap_or(status.tip_height);
                 let is_ready = status.check_readiness().is_ok();
                 metrics::gauge!("rubicon_archiver_ready").set(u8::from(is_ready));

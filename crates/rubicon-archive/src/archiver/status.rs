@@ -25,6 +25,8 @@ pub(super) struct Status {
     pub failure: Option<ArchiveError>,
     /// The failure of the last periodic read of the marker.
     pub outage: Option<ArchiveError>,
+    /// Why the archive's epochs are not those of the running chain, if the validators have shown that.
+    pub drill_reason: Option<String>,
     /// The epoch and master height that the archive had reached before it was lost or rolled back.
     pub refill_target: (u32, u64),
     /// The block that each scrubber is refilling.
@@ -71,6 +73,11 @@ impl Status {
 
     /// Fails while the archive does not keep up with the chain.
     pub fn check_health(&self) -> Result<(), String> {
+        if let Some(reason) = &self.drill_reason {
+            return Err(format!(
+                "{reason}; stop this archiver, and replace the archive with an empty one or a backup of the chain"
+            ));
+        }
         if let Some(error) = self.outage.as_ref().or(self.failure.as_ref()) {
             return Err(error.to_string());
         }

@@ -6,6 +6,7 @@
 
 mod other_recovery;
 mod peers;
+mod start_filter;
 mod states;
 
 use std::{
@@ -40,6 +41,7 @@ use crate::{
 };
 pub use other_recovery::OtherRecovery;
 use peers::{MAX_REQUEST_TIMEOUT, Peers, REQUEST_TIMEOUT, ReplicaSet};
+pub(crate) use start_filter::StartFilter;
 
 /// The pause after a failed archive operation.
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
@@ -118,8 +120,16 @@ impl<A: Application> History<A> {
             .collect();
         let reader = ArchiveReader::new(application, archive, genesis)
             .clone_with_policy(DamagePolicy::SkipBlocks);
+        let peers = Peers::new(runtime.clone(), network, reader.verifier().clone());
+        // An archiver's archive is its own disk, whose starts it must show to stale validators.
+        if !topology
+            .list_archivers()
+            .contains(&peers.network.local_id())
+        {
+            reader.set_start_filter(peers.start_filter.clone());
+        }
         Self(Arc::new(HistorySources {
-            peers: Peers::new(runtime.clone(), network, reader.verifier().clone()),
+            peers,
             runtime,
             topology,
             reader,
@@ -148,7 +158,15 @@ impl<A: Application> History<A> {
     /// Makes the local process a witness for the validators.
     pub fn start_witness(&self) -> Witness {
         let HistorySources { runtime, peers, .. } = &*self.0;
-        Witness::start(runtime, &peers.network, self.verifier().clone())
+        let witness = Witness::start(runtime, &peers.network, self.verifier().clone());
+        *peers.start_filter.witness.lock() = Some(witness.clone());
+        witness
+    }
+
+    /// Fails if the validators have continued without the last known recovery.
+    pub(crate) async fn check_last_recovery(&self) -> Result<(), String> {
+        let reviewer = &self.0.peers.start_filter.reviewer;
+        reviewer.check_last_recovery(self.verifier()).await
     }
 
     /// The archive.

@@ -1,9 +1,10 @@
 //! Requests to replicas, and the rule by which data counts as lost.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
+use rubicon_consensus::{RecoveryReviewer, RecoveryVerdict};
 use rubicon_master::{FinalityVerifier, compute_quorum};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
@@ -12,6 +13,7 @@ use rubicon_types::{
     Topology, decode, encode,
 };
 
+use super::StartFilter;
 use crate::protocol::{
     Answer, ArchiverReport, BLOCK_CHUNK_BYTES, HistoryRequest, HistoryResponse, MAX_BLOCK_BYTES,
 };
@@ -50,12 +52,15 @@ pub(super) struct Peers {
     runtime: Runtime,
     pub network: Network,
     verifier: FinalityVerifier,
+    pub start_filter: Arc<StartFilter>,
     health: Mutex<BTreeMap<NodeId, PeerHealth>>,
 }
 
 impl Peers {
     pub fn new(runtime: Runtime, network: Network, verifier: FinalityVerifier) -> Self {
+        let reviewer = RecoveryReviewer::new(runtime.clone(), network.clone());
         Self {
+            start_filter: Arc::new(StartFilter::new(reviewer)),
             runtime,
             network,
             verifier,
@@ -180,11 +185,8 @@ impl Peers {
                     timeout,
                 )
                 .await?;
-            if let (_, Answer::Found(starts)) = response
-                && let Err(error) = self.verifier.add_epoch_starts(&starts)
-            {
-                tracing::warn!(peer = peer.0, %error, "refused an epoch start");
-                return None;
+            if let (_, Answer::Found(starts)) = response {
+                self.add_epoch_starts(peer, &starts).await?;
             }
         }
         // A replica that is in an earlier epoch may have other blocks at the same heights.
@@ -194,6 +196,20 @@ impl Peers {
             Answer::Absent { .. } if is_outdated => Answer::Pending,
             answer => answer,
         })
+    }
+
+    /// Returns `None` at the first of `starts` that is invalid, or a recovery that the chain may not have taken.
+    async fn add_epoch_starts(&self, peer: NodeId, starts: &[ApprovedEpochStart]) -> Option<()> {
+        for index in 0..starts.len() {
+            let review = (self.start_filter).review_start(&self.verifier, &starts[index..]);
+            (review.await == RecoveryVerdict::Accepted).then_some(())?;
+            (self.verifier.add_epoch_starts(&starts[index..=index]))
+                .inspect_err(
+                    |error| tracing::warn!(peer = peer.0, %error, "refused an epoch start"),
+                )
+                .ok()?;
+        }
+        Some(())
     }
 
     /// Downloads the block that `request` names. `None` if a request fails.

@@ -12,8 +12,8 @@ use rubicon_master::{
     MasterState, ProvenBlock, StateProof,
 };
 use rubicon_types::{
-    AccountState, Address, ByteReader, CreditSet, DecodeError, Genesis, Hash, Header, OutcomeLeaf,
-    ShardId, encode, verify_outcomes,
+    AccountState, Address, ApprovedEpochStart, ByteReader, CreditSet, DecodeError, EpochError,
+    Genesis, Hash, Header, OutcomeLeaf, ShardId, encode, verify_outcomes,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -174,6 +174,27 @@ impl Verifier {
     /// The known epochs.
     pub fn finality(&self) -> &FinalityVerifier {
         &self.finality
+    }
+
+    /// Adds the untrusted `starts`, up to a recovery that was proposed before a verified block.
+    pub(crate) fn add_received_starts(
+        &self,
+        starts: &[ApprovedEpochStart],
+    ) -> Result<(), EpochError> {
+        let newest_time_ms = self.lock_verified().forks.get_newest_time_ms();
+        for approved in starts {
+            let start = &approved.start;
+            if self.finality.get_epoch(start.config.epoch).is_none()
+                && start.is_proposed_before(newest_time_ms)
+            {
+                return Err(start.create_error(format!(
+                    "it is a recovery that was proposed before the verified master block with time_ms {newest_time_ms}, as in a drill"
+                )));
+            }
+            self.finality
+                .add_epoch_starts(std::slice::from_ref(approved))?;
+        }
+        Ok(())
     }
 
     /// Fails if this verifier has seen conflicting final master blocks.

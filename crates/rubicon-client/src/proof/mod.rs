@@ -188,8 +188,7 @@ impl Verifier {
     }
 
     fn derive_proof(&self, evidence: &ProofEvidence) -> Result<Proof, ProofError> {
-        (self.finality().add_epoch_starts(&evidence.epoch_starts))
-            .map_err(ProofError::from_reason)?;
+        (self.add_received_starts(&evidence.epoch_starts)).map_err(ProofError::from_reason)?;
         let (claim, block) = match &evidence.subject {
             Subject::Receipt { debit, settlements } => self.derive_receipt(debit, settlements)?,
             Subject::Balance(account) => self.derive_balance(account)?,

@@ -2,6 +2,7 @@
 
 mod age;
 mod byzantine;
+mod drills;
 mod exports;
 mod known_issues;
 #[path = "../mock/mod.rs"]

@@ -113,7 +113,10 @@ impl StartGate {
         let is_start_confirmed = chain.store.as_ref().is_some_and(Store::is_start_confirmed);
         let mut reports = self.lock_reports();
         // The process is about to halt, or to enter a later epoch.
-        if chain.is_halted() || chain.epochs.has_later_epoch() {
+        if chain.is_halted()
+            || chain.epochs.has_later_epoch()
+            || node.monotonic_ms() < *chain.epochs.review_deadline_ms.lock()
+        {
             return Decision::Pending;
         }
         let head = chain.get_head().state;

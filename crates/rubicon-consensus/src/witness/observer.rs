@@ -62,6 +62,15 @@ impl Witness {
             .max_by_key(|block| block.summary.height);
     }
 
+    /// The height and `time_ms` of the recorded block, or zeros.
+    pub fn get_head(&self) -> (u64, u64) {
+        let knowledge = self.knowledge.lock();
+        let block = (knowledge.as_ref()).and_then(|knowledge| knowledge.block.as_ref());
+        block.map_or((0, 0), |block| {
+            (block.summary.height, block.summary.time_ms)
+        })
+    }
+
     /// The proof that the validators have left the recorded chain, until a recovery resolves that.
     pub fn get_fork_evidence(&self) -> Option<ForkEvidence> {
         let evidence = self.knowledge.lock().as_ref()?.evidence.clone();

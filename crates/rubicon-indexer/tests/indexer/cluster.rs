@@ -197,6 +197,17 @@ impl Cluster {
                 responder.respond(rubicon_types::encode(&(true, None::<()>)).into());
             }
         });
+        let (validator, mut positions) = (replica.clone(), replica_network.serve(Channel::Epoch));
+        tasks.spawn(async move {
+            while let Some((_, payload, responder)) = positions.recv().await {
+                // The request for an epoch's id, and for the head's height and time.
+                let (_, epoch): (u8, u32) = decode(&payload).unwrap();
+                let starts = &validator.lock().unwrap().epoch_starts;
+                let start = (starts.iter()).find(|approved| approved.start.config.epoch == epoch);
+                let id = start.map(|approved| approved.start.hash());
+                responder.respond(encode(&(id, 0_u64, 0_u64)).into());
+            }
+        });
         tasks.spawn(async move {
             let mut requests = replica_network.serve(Channel::History);
             while let Some((_, payload, responder)) = requests.recv().await {

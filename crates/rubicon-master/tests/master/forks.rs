@@ -267,3 +267,35 @@ proptest! {
         prop_assert_eq!(detect_fork(blocks), None);
     }
 }
+
+#[test]
+fn other_start_proves_no_fork_if_it_is_the_recovery_of_a_drill() {
+    let [live, copy] = create_fork(45_000);
+    let known = &live[39];
+    for (proposed_at_ms, expected) in [(known.summary.time_ms, true), (0, false)] {
+        let [verifier, drill] = [(); 2].map(|()| create_verifier());
+        let previous = verifier.latest_epoch();
+        let start = EpochStart {
+            previous_id: previous.id,
+            reason: StartReason::Migration,
+            config: Arc::new(previous.config.create_successor()),
+            parent_height: known.summary.height,
+            parent_hash: known.summary.hash(),
+            dropped_blocks: Vec::new(),
+        };
+        let approvals = vec![start.approve(0, &create_validator_key(0))];
+        (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
+        start_recovery(&drill, &copy[9], |start| {
+            start.set_knowledge(rubicon_types::SignerKnowledge {
+                known_until_ms: 0,
+                proposed_at_ms,
+            });
+        });
+        let mut summary = copy[10].summary.clone();
+        summary.epoch = drill.latest_epoch().number();
+        let proof = drill.sign_proof(&[create_validator_key(0)], 1, summary.hash());
+        let (other, starts) = (ProvenBlock::new(summary, proof), drill.list_epoch_starts());
+        let evidence = ForkEvidence::find_other_start(&verifier, known.clone(), other, &starts);
+        assert_eq!(evidence.unwrap().verify(&verifier), expected);
+    }
+}

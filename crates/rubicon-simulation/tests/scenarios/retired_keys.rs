@@ -34,7 +34,8 @@ pub fn send_forged_start(restart: Restart) {
         let first_epoch = cluster.chain.genesis.first_epoch();
         let start = EpochStart {
             previous_id: first_epoch.id,
-            reason: StartReason::Recovery,
+            // The validators that have left would refute a recovery, since they are still honest here.
+            reason: StartReason::Migration,
             config: Arc::new(first_epoch.config.create_successor()),
             parent_height: 1,
             parent_hash: Hash::of(b"forged parent"),

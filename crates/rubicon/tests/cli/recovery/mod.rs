@@ -2,6 +2,7 @@
 //! keep running through each recovery.
 
 mod chain;
+mod drills;
 mod epochs;
 mod known_issues;
 mod loss;
