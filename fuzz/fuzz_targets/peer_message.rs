@@ -11,6 +11,7 @@ use rubicon_replica::protocol::{BlockResponse, CompactSlice, Probe, Proposal, Re
 fn check_input(bytes: &[u8]) {
     assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
     decode_canonical::<Proposal>(bytes);
+    rubicon_replica::protocol::decode_proposal_message(&bytes.to_vec().into());
     decode_canonical::<Request>(bytes);
     decode_canonical::<Response<BlockResponse>>(bytes);
     decode_canonical::<Response<Vec<Option<CompactSlice>>>>(bytes);

@@ -16,9 +16,6 @@ use crate::{
     refusal::{BAD_SIGNATURE, FEE_TOO_HIGH, Refusal, UNFUNDED},
 };
 
-/// The size of the batches into which a failed batch is split, before single checks.
-const SMALL_BATCH_COUNT: usize = 16;
-
 /// A candidate, and what is known about it so far.
 pub(crate) struct Check<X> {
     pub candidate: Candidate<X>,
@@ -125,26 +122,37 @@ pub(crate) async fn check_batch<A: Application>(
     }
 }
 
-/// A signature is in at most three checks: a shared batch, a small batch, and alone.
+/// Only [`Application::verify_signatures_at_admission`] gives verdicts. It sees a signature at most three
+/// times: in the shared batch, with the others that pass the screening, and alone.
 fn check_signatures<A: Application>(checks: &mut [Check<ExternalOf<A>>]) {
-    let steps = [
-        (Batching::Shared, usize::MAX, Batching::Small),
-        (Batching::Small, SMALL_BATCH_COUNT, Batching::Single),
-        (Batching::Single, 1, Batching::Single),
-    ];
-    for (batching, batch_size, next_batching) in steps {
-        let mut selected: Vec<_> = (checks.iter_mut())
-            .filter(|check| check.candidate.batching == batching && check.needs_signature())
-            .collect();
-        for batch in selected.chunks_mut(batch_size) {
-            let is_valid = A::verify_signatures_at_admission(
-                batch.iter().map(|check| &check.candidate.external),
-            );
-            let verdict = (is_valid || batch.len() == 1).then_some(is_valid);
-            for check in batch {
-                (check.is_signature_valid, check.candidate.batching) = (verdict, next_batching);
-            }
-        }
+    verify_together::<A>(select_checks(checks, Batching::Shared), Batching::Screened);
+    let mut screened = select_checks(checks, Batching::Screened);
+    let externals = Vec::from_iter(screened.iter().map(|check| &check.candidate.external));
+    for index in A::find_forgeries(&externals) {
+        screened[index].candidate.batching = Batching::Single;
+    }
+    verify_together::<A>(select_checks(checks, Batching::Screened), Batching::Single);
+    for check in select_checks(checks, Batching::Single) {
+        verify_together::<A>(vec![check], Batching::Single);
+    }
+}
+
+fn select_checks<X>(checks: &mut [Check<X>], batching: Batching) -> Vec<&mut Check<X>> {
+    (checks.iter_mut())
+        .filter(|check| check.candidate.batching == batching && check.needs_signature())
+        .collect()
+}
+
+/// If several `checks` fail together, they get `next_batching` instead of a verdict.
+fn verify_together<A: Application>(
+    checks: Vec<&mut Check<ExternalOf<A>>>,
+    next_batching: Batching,
+) {
+    let externals = checks.iter().map(|check| &check.candidate.external);
+    let is_valid = checks.is_empty() || A::verify_signatures_at_admission(externals);
+    let verdict = (is_valid || checks.len() == 1).then_some(is_valid);
+    for check in checks {
+        (check.is_signature_valid, check.candidate.batching) = (verdict, next_batching);
     }
 }
 
@@ -159,7 +167,7 @@ mod tests {
     #[test]
     fn isolates_exactly_the_forged_signatures() {
         let is_forged = |index: u64| index % 67 == 5 || (128..160).contains(&index);
-        for batching in [Batching::Shared, Batching::Small, Batching::Single] {
+        for batching in [Batching::Shared, Batching::Screened, Batching::Single] {
             let create_check = |index| {
                 let signer = if is_forged(index) { 2 } else { 1 };
                 let payment = sign_content(signer, &create_payment(1, index).to_content());

@@ -7,6 +7,8 @@ use crate::{Block, Engine, Executor};
 
 /// The client messages of the application `A`.
 pub type ExternalOf<A> = <<A as Application>::Executor as Executor>::External;
+/// The externals of a batch, and the untrusted hints that came with it.
+pub type HintedExternals<'a, A> = (&'a [ExternalOf<A>], &'a [u8]);
 /// The accounts of the application `A`.
 pub type AccountOf<A> = <<A as Application>::Executor as Executor>::Account;
 
@@ -121,8 +123,26 @@ pub trait Application: Clone + Send + Sync + 'static {
     /// keys may act for the sender.
     fn verify_signatures<'a>(externals: impl Iterator<Item = &'a ExternalOf<Self>>) -> bool;
 
-    /// The owner's check of the same signatures. If it uses another library, a defect in one of the
-    /// two cannot admit a forgery.
+    /// Returns data that speeds up the check of `_externals`, at most an eighth of their batch's size.
+    /// It is sent with the batch, but neither stored nor part of the block.
+    fn compute_signature_hints(_externals: &[ExternalOf<Self>]) -> Bytes {
+        Bytes::new()
+    }
+
+    /// A verifier's check of several batches. Their hints may be missing or false, and must not
+    /// affect the verdict.
+    fn verify_hinted_signatures(lists: &[HintedExternals<'_, Self>]) -> bool {
+        Self::verify_signatures(lists.iter().flat_map(|(externals, _)| *externals))
+    }
+
+    /// Returns the ascending indexes of the `externals` that may have an invalid signature. The owner
+    /// checks those alone and the others together, so a mistake only costs time.
+    fn find_forgeries(externals: &[&ExternalOf<Self>]) -> Vec<usize> {
+        (0..externals.len()).collect()
+    }
+
+    /// The owner's check of the same signatures, and a verifier's second check of a rejected batch.
+    /// If it uses another library, a defect in one of the two cannot admit a forgery.
     fn verify_signatures_at_admission<'a>(
         externals: impl Iterator<Item = &'a ExternalOf<Self>>,
     ) -> bool {

@@ -29,7 +29,7 @@ mod workers;
 
 pub use application::{
     AccountOf, AccountSummary, Application, Debit, EngineOf, ExternalOf, ExternalSummary,
-    OutcomeClass, ReplacedFee, RuleViolation, SenderStatus,
+    HintedExternals, OutcomeClass, ReplacedFee, RuleViolation, SenderStatus,
 };
 pub use block::{Block, BlockInputs, Credit};
 pub use builder::{BuildStatus, QueueInputs};

@@ -85,6 +85,18 @@ impl Application for PaymentsApplication {
         verify_payments(payments)
     }
 
+    fn compute_signature_hints(payments: &[SignedPayment]) -> Bytes {
+        crate::signatures::compute_payment_hints(payments)
+    }
+
+    fn verify_hinted_signatures(lists: &[(&[SignedPayment], &[u8])]) -> bool {
+        crate::signatures::verify_hinted_payments(lists)
+    }
+
+    fn find_forgeries(payments: &[&SignedPayment]) -> Vec<usize> {
+        crate::signatures::find_forged_payments(payments)
+    }
+
     fn verify_signatures_at_admission<'a>(
         payments: impl Iterator<Item = &'a SignedPayment>,
     ) -> bool {

@@ -29,6 +29,8 @@ mod payment;
 mod posting;
 mod public_keys;
 mod rules;
+#[cfg(feature = "executor")]
+mod signatures;
 mod test_accounts;
 mod trace;
 mod transfer;

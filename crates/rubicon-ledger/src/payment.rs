@@ -265,7 +265,7 @@ impl SignedPayment {
     }
 
     #[inline]
-    fn list_signature_checks(&self) -> impl Iterator<Item = SignatureCheck<'_>> {
+    pub(crate) fn list_signature_checks(&self) -> impl Iterator<Item = SignatureCheck<'_>> {
         (self.signers().iter().zip(self.signatures())).map(|(key, signature)| SignatureCheck {
             public_key: PublicKey(*key),
             message: &self.id.0,

@@ -90,8 +90,8 @@ declare_channels! {
     Migration: Validators, Control, Direct, AnyEpoch, 8 * MIB, 100, 4, 50;
     /// An approved change of the configuration, to validators.
     ConfigChange: All, Control, Relayed, SameEpoch, MIB, 5_000, 10, 25;
-    /// A shard proposal followed by its last batch, from the owner to the other replicas.
-    Batch: Collators, Bulk, Relayed, AnyEpoch, MIB + 64 * KIB, 30, 2, 500;
+    /// A shard proposal followed by its last batch's signature hints and that batch, from the owner to the other replicas.
+    Batch: Collators, Bulk, Relayed, AnyEpoch, MIB + 192 * KIB, 30, 2, 500;
     /// A shard proposal without a new batch.
     Proposal: Collators, Control, Direct, AnyEpoch, 64 * KIB, 20, 4, 50;
     /// A verifier's grant of work, to its shards' collators.

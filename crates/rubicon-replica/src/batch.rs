@@ -24,9 +24,19 @@ pub(crate) struct Batch<A: Application> {
     /// The size of the concatenated externals.
     expanded_bytes: usize,
     pub externals: Vec<ExternalOf<A>>,
+    pub delivery: Delivery,
     pub has_valid_signatures: SetOnce<bool>,
-    /// Set by the one thread that verifies the signatures.
+    /// Set by the one job that verifies the signatures.
     is_check_started: AtomicBool,
+}
+
+/// What came with a streamed batch. It is not stored or hashed, and affects only the time of the checks.
+#[derive(Clone, Default)]
+pub(crate) struct Delivery {
+    /// See [`Application::compute_signature_hints`].
+    pub hints: Bytes,
+    /// The chain time of the proposal, or 0 for a fetched batch.
+    pub tick_ms: u64,
 }
 
 impl<A: Application> BatchSummary for Batch<A> {
@@ -84,11 +94,16 @@ impl BatchCodec {
         &self,
         bytes: Bytes,
     ) -> Result<Arc<Batch<A>>, DecodeError> {
-        let expanded = self.expand_batch::<A>(&bytes)?;
-        Ok(Batch::new(
-            bytes,
-            A::decode_externals(&self.chain_id, expanded)?,
-        ))
+        self.decode_streamed_batch(bytes, Delivery::default())
+    }
+
+    pub(crate) fn decode_streamed_batch<A: Application>(
+        &self,
+        bytes: Bytes,
+        delivery: Delivery,
+    ) -> Result<Arc<Batch<A>>, DecodeError> {
+        let externals = A::decode_externals(&self.chain_id, self.expand_batch::<A>(&bytes)?)?;
+        Ok(Batch::new(bytes, externals, delivery))
     }
 
     pub(crate) fn decode_batches<A: Application>(
@@ -114,7 +129,8 @@ impl BatchCodec {
         let externals: Vec<_> = externals.iter().map(move_external).collect();
         let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
         let sender_indexes = self.directory.read().find_indexes(&senders);
-        Batch::new(A::compress_batch(&externals, &sender_indexes), externals)
+        let bytes = A::compress_batch(&externals, &sender_indexes);
+        Batch::new(bytes, externals, Delivery::default())
     }
 
     /// Encodes `externals` as the fewest batches within the limits.
@@ -140,7 +156,7 @@ impl BatchCodec {
 }
 
 impl<A: Application> Batch<A> {
-    fn new(bytes: Bytes, externals: Vec<ExternalOf<A>>) -> Arc<Self> {
+    pub fn new(bytes: Bytes, externals: Vec<ExternalOf<A>>, delivery: Delivery) -> Arc<Self> {
         Arc::new(Self {
             hash: Hash::of(&bytes),
             bytes,
@@ -149,27 +165,21 @@ impl<A: Application> Batch<A> {
                 .map(|external| external.as_ref().len())
                 .sum(),
             externals,
+            delivery,
             has_valid_signatures: SetOnce::new(),
             is_check_started: AtomicBool::new(false),
         })
     }
-}
 
-/// Gives a verdict to each of `batches` that has none and that no other thread is verifying. They
-/// are checked as one, and separately only if that fails. Returns the number of their externals.
-pub(crate) fn verify_batches<A: Application>(batches: &[Arc<Batch<A>>]) -> u64 {
-    let claimed: Vec<_> = (batches.iter())
-        .filter(|batch| !batch.is_check_started.swap(true, Ordering::Relaxed))
-        .collect();
-    let externals = claimed.iter().flat_map(|batch| &batch.externals);
-    let are_all_valid = claimed.len() > 1 && A::verify_signatures(externals);
-    let mut external_count = 0;
-    for batch in claimed {
-        external_count += batch.externals.len() as u64;
-        let is_valid = are_all_valid || A::verify_signatures(batch.externals.iter());
-        (batch.has_valid_signatures.set(is_valid)).expect("this thread claimed the batch");
+    /// Whether a job has claimed the signature check.
+    pub fn is_claimed(&self) -> bool {
+        self.is_check_started.load(Ordering::Relaxed)
     }
-    external_count
+
+    /// Returns whether the caller is the one that must set `has_valid_signatures`.
+    pub fn claim_check(&self) -> bool {
+        !self.is_check_started.swap(true, Ordering::Relaxed)
+    }
 }
 
 #[cfg(test)]
@@ -179,9 +189,8 @@ mod tests {
 
     use super::*;
 
-    /// A batch of account 0's payments. Account `last_signer` signs the last one.
-    fn create_batch(last_signer: u64) -> Arc<Batch<PaymentsApplication>> {
-        let sign_payment = |(sequence, signer)| {
+    fn create_batch() -> Arc<Batch<PaymentsApplication>> {
+        let sign_payment = |sequence| {
             let content = PaymentContent {
                 sender: derive_account_key(1, 0).address(),
                 sequence,
@@ -193,18 +202,15 @@ mod tests {
                 reference: Vec::new(),
                 action: Action::Close,
             };
-            (content.sign(&Hash::ZERO, &derive_account_key(1, signer))).unwrap()
+            (content.sign(&Hash::ZERO, &derive_account_key(1, 0))).unwrap()
         };
-        let payments: Vec<_> = (0..)
-            .zip([0, 0, 0, 0, 0, last_signer])
-            .map(sign_payment)
-            .collect();
+        let payments: Vec<_> = (0..6).map(sign_payment).collect();
         BatchCodec::default().encode_batch(&payments)
     }
 
     #[test]
     fn padded_oversized_and_unresolvable_batches_are_refused() {
-        let payments = create_batch(0).bytes.clone();
+        let payments = create_batch().bytes.clone();
         let get_error = |bytes: Vec<u8>| {
             let result = BatchCodec::default().decode_batch::<PaymentsApplication>(bytes.into());
             result.err().expect("the batch is invalid").0
@@ -215,30 +221,5 @@ mod tests {
         );
         assert!(get_error(payments.repeat(2000)).ends_with("the limit is 1048576"));
         assert!(get_error([&[0x82, 1, 0], &payments[..]].concat()).ends_with("not final here"));
-    }
-
-    #[test]
-    fn forged_signature_fails_only_its_own_batch() {
-        for signers in [&[0, 0, 0][..], &[0, 1, 0], &[1], &[0]] {
-            let batches: Vec<_> = signers.iter().copied().map(create_batch).collect();
-            verify_batches(&batches);
-            for (batch, signer) in batches.iter().zip(signers) {
-                assert_eq!(
-                    batch.has_valid_signatures.get().copied(),
-                    Some(*signer == 0)
-                );
-            }
-        }
-    }
-
-    #[test]
-    fn batch_that_another_thread_holds_gets_no_verdict() {
-        let batches = [0, 1, 0].map(create_batch);
-        batches[1].is_check_started.store(true, Ordering::Relaxed);
-        verify_batches(&batches);
-        let verdicts = batches
-            .each_ref()
-            .map(|batch| batch.has_valid_signatures.get().copied());
-        assert_eq!(verdicts, [Some(true), None, Some(true)]);
     }
 }

@@ -19,7 +19,7 @@ use rubicon_types::{Hash, Header, MonotonicMs, NodeId, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    batch::{Batch, MAX_BATCH_BYTES},
+    batch::{Batch, Delivery, MAX_BATCH_BYTES},
     chain::SharedChain,
     committee_probe::probe_committee,
     context::{sync_log, wait_for_disk},
@@ -28,7 +28,7 @@ use crate::{
     holders::create_shard_config,
     mempool::SharedMempool,
     process::Process,
-    protocol::Probe,
+    protocol::{Probe, encode_batch_header},
     recovery,
     shard_log::MAX_UNWRITTEN_BYTES,
     signatures::SignatureChecks,
@@ -48,6 +48,8 @@ pub(crate) enum Message {
     Proposal {
         origin: NodeId,
         proposal: Proposal,
+        /// The signature hints of `batch`.
+        hints: Bytes,
         /// The encoding of the proposal's last batch, or nothing.
         batch: Bytes,
     },
@@ -249,13 +251,19 @@ impl<A: Application> Driver<A> {
             Message::Proposal {
                 origin,
                 proposal,
+                hints,
                 batch,
             } => {
                 let (shard, chain_time_ms) = (proposal.shard, proposal.chain_time_ms);
                 let listed_hash =
                     (proposal.batch_hashes.last().copied()).filter(|_| !batch.is_empty());
                 self.handle_event(Event::ProposalReceived(origin, proposal));
-                let size = listed_hash.and_then(|hash| self.handle_batch(origin, hash, batch));
+                let delivery = Delivery {
+                    hints,
+                    tick_ms: chain_time_ms,
+                };
+                let size =
+                    listed_hash.and_then(|hash| self.handle_batch(origin, hash, batch, delivery));
                 if self.process.is_verifier() && self.machine.accepts_batches_from(origin) {
                     (self.process.capacity).record_externals(
                         shard,
@@ -269,8 +277,14 @@ impl<A: Application> Driver<A> {
     }
 
     /// Handles the attachment of a proposal that lists `hash`. The network authenticates only the
-    /// proposal. Returns the batch's size if it was decoded.
-    fn handle_batch(&mut self, origin: NodeId, hash: Hash, bytes: Bytes) -> Option<Size> {
+    /// proposal and the hints. Returns the batch's size if it was decoded.
+    fn handle_batch(
+        &mut self,
+        origin: NodeId,
+        hash: Hash,
+        bytes: Bytes,
+        delivery: Delivery,
+    ) -> Option<Size> {
         let batch_use = self.machine.get_batch_use(origin, hash)?;
         let (chain, now_ms) = (
             &self.snapshots.chain,
@@ -292,7 +306,11 @@ impl<A: Application> Driver<A> {
             }
             return None;
         }
-        let batch = chain.blocks.codec.decode_batch(bytes).ok();
+        let batch = chain
+            .blocks
+            .codec
+            .decode_streamed_batch(bytes, delivery)
+            .ok();
         let Some(batch) = batch.filter(|batch| batch.hash == hash) else {
             // No candidate counts an invalid batch, which may have expanded to this size.
             charge_bytes(MAX_BATCH_BYTES);
@@ -307,6 +325,11 @@ impl<A: Application> Driver<A> {
             .charge_work(now_ms, size.total_work, granted_work);
         self.handle_event(Event::BatchReceived(batch));
         Some(size)
+    }
+
+    /// The collator index of the shard's owner.
+    fn get_owner(&self) -> u16 {
+        self.master_state.borrow().shards[self.snapshots.chain.blocks.id.index()].owner
     }
 
     /// While the disk is behind, a batch is only appended with its block.
@@ -392,12 +415,16 @@ impl<A: Application> Driver<A> {
                 Event::LastPlanChecked
             }),
             Action::CheckSignatures(id, batches) => {
-                let check = self.checks.check_batches(shard.get_priority(), batches);
+                let check =
+                    self.checks
+                        .check_batches(shard.get_priority(), self.get_owner(), batches);
                 self.start_job(|_| {
                     check.map(move |are_valid| Event::SignaturesChecked(id, are_valid))
                 })
             }
-            Action::PrecheckSignatures(batch) => self.checks.precheck_batch(&batch),
+            Action::PrecheckSignatures(batch) => {
+                self.checks.precheck_batch(self.get_owner(), &batch)
+            }
             Action::LoadInboundInput(input) => self.snapshots.chain.inbound.demand_input(input),
             Action::StoreBatch(batch) => self.store_batch(batch.hash, &batch.bytes),
             Action::TakeExternals(space) => {
@@ -429,10 +456,11 @@ impl<A: Application> Driver<A> {
                 failover::send_vote(process, standby, fault)
             }
             Action::MulticastBatch(proposal, batch) => {
+                let hints = A::compute_signature_hints(&batch.externals);
                 (process.network).multicast_with_attachment(
                     &shard.get_holders().replicas,
                     Channel::Batch,
-                    &encode(&proposal),
+                    &encode_batch_header(&proposal, &hints),
                     &batch.bytes,
                 );
             }

@@ -9,12 +9,30 @@ pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
 use rubicon_master::{OwnerFault, Vote};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
-use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof};
+use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof, encode};
 
 /// The maximum number of slices in one request.
 pub const MAX_REQUESTED_SLICES: usize = 1024;
 /// Above the largest slice that any valid limits allow.
 const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
+
+/// Encodes the signed part of a batch's message. The batch follows it, and must be at least eight
+/// times as long as `hints`.
+pub fn encode_batch_header(proposal: &Proposal, hints: &[u8]) -> Vec<u8> {
+    encode(&(proposal, hints))
+}
+
+/// Returns the proposal, hints and batch of a message. The last two are empty if it has no usable batch.
+pub fn decode_proposal_message(bytes: &Bytes) -> Option<(Proposal, Bytes, Bytes)> {
+    let mut rest = &bytes[..];
+    let proposal = Proposal::deserialize(&mut rest).ok()?;
+    let (hints, batch) = (u32::deserialize(&mut rest).ok())
+        .and_then(|hint_length| rest.split_at_checked(hint_length as usize))
+        // A batch keeps its whole message in memory, but only the batch counts against the quota.
+        .filter(|(hints, batch)| hints.len() <= batch.len() / 8)
+        .unwrap_or_default();
+    Some((proposal, bytes.slice_ref(hints), bytes.slice_ref(batch)))
+}
 
 /// A request for data. The response is a [`Response`] of the type that each variant names.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

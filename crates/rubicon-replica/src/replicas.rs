@@ -75,7 +75,7 @@ impl<A: Application> Replicas<A> {
         };
         let replicas = Self {
             application: application.clone(),
-            checks: Arc::new(SignatureChecks::new(process.capacity.clone())),
+            checks: Arc::new(SignatureChecks::new(&process.runtime, &process.capacity)),
             process: process.clone(),
             vote_path,
             stores: watch::Sender::default(),

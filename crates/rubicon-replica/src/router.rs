@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use rubicon_master::OwnerEvent;
 use rubicon_network::Channel;
@@ -14,7 +13,7 @@ use crate::{
     driver::Message,
     holders::ShardPeers,
     process::Process,
-    protocol::{FailoverMessage, Probe, Proposal},
+    protocol::{FailoverMessage, Probe, decode_proposal_message},
 };
 
 struct Router {
@@ -97,14 +96,14 @@ impl Router {
     }
 
     fn parse_proposal(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
-        let mut rest = &bytes[..];
-        let proposal = Proposal::deserialize(&mut rest).ok()?;
-        let (shard, batch) = (proposal.shard, bytes.slice_ref(rest));
+        let (proposal, hints, batch) = decode_proposal_message(&bytes)?;
+        let shard = proposal.shard;
         (self.find_holders(shard)?.is_collator(origin)).then_some((
             shard,
             Message::Proposal {
                 origin,
                 proposal,
+                hints,
                 batch,
             },
         ))

@@ -33,6 +33,7 @@ mod recovery_entries;
 mod revision;
 mod settlement;
 mod shard;
+mod signature_hints;
 mod slice;
 pub mod state_tree;
 mod topology;
@@ -83,6 +84,9 @@ pub use settlement::{
     SourceBlock,
 };
 pub use shard::{MAX_SHARDS, ShardId, ShardSet};
+pub use signature_hints::{
+    compute_signature_hints, find_forged_signatures, verify_hinted_signatures,
+};
 pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
 pub use topology::{
     DEFAULT_SITE, MemberStatus, NodeEntry, NodeId, Placement, Role, SiteId, Topology,

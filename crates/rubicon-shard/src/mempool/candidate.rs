@@ -46,8 +46,8 @@ pub enum Rejection {
 pub enum Batching {
     /// In one batch with those of other connections.
     Shared,
-    /// In small batches.
-    Small,
+    /// In a batch from which a search has removed the forgeries.
+    Screened,
     /// One at a time.
     Single,
 }
@@ -57,7 +57,7 @@ impl Batching {
     pub(super) fn from_bad_share(bad_share: f32) -> Self {
         match bad_share {
             ..0.0004 => Self::Shared,
-            ..0.025 => Self::Small,
+            ..0.3 => Self::Screened,
             _ => Self::Single,
         }
     }
@@ -66,7 +66,7 @@ impl Batching {
     pub(super) fn get_cost(self) -> u64 {
         match self {
             Self::Shared => 1,
-            Self::Small => 3,
+            Self::Screened => 2,
             Self::Single => 4,
         }
     }

@@ -12,6 +12,7 @@ use rubicon_master::{
 use rubicon_network::Channel;
 use rubicon_replica::protocol::{
     FailoverMessage, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
+    encode_batch_header,
 };
 use rubicon_types::{
     Address, Hash, Header, MonotonicMs, OpenRange, QueueKey, Role, ShardId, TICK_MS,
@@ -255,7 +256,7 @@ impl TestPeer {
         let create_message = |index| {
             let batch = encode_payments(&payments[index..]);
             draft.batch_hashes.push(Hash::of(&batch));
-            [&encode(&draft)[..], &batch[..]].concat()
+            [&encode_batch_header(&draft, &[])[..], &batch[..]].concat()
         };
         (0..BATCHES_PER_TICK).map(create_message).collect()
     }

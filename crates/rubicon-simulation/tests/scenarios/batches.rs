@@ -1,11 +1,15 @@
 //! Batches that name their senders by account index.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
 
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, PaymentsApplication, Recipient};
 use rubicon_network::Channel;
 use rubicon_replica::StoredChain;
+use rubicon_replica::protocol::{decode_proposal_message, encode_batch_header};
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_store::Store;
 use rubicon_types::{NodeId, SecretKey};
@@ -91,6 +95,29 @@ fn batches_that_a_relay_alters_are_fetched_again() {
         });
         let payment = cluster.submit_payment(SOURCE, &[recipient], 1);
         wait_for_answer(cluster, payment, PaymentStatus::Settled, 3_000).await;
+        assert_eq!(cluster.get_event_count("refused a proposal"), 0);
+    });
+}
+
+#[test]
+fn batches_carry_hints_and_false_ones_delay_no_payment() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        let hint_bytes = Arc::new(AtomicUsize::new(0));
+        let max_hint_bytes = hint_bytes.clone();
+        cluster.set_filter(move |delivery| {
+            if delivery.channel != Channel::Batch {
+                return Some(delivery.payload);
+            }
+            let (proposal, hints, batch) = decode_proposal_message(&delivery.payload).unwrap();
+            max_hint_bytes.fetch_max(hints.len(), Ordering::Relaxed);
+            let header = encode_batch_header(&proposal, &vec![7; hints.len()]);
+            Some([&header[..], &batch].concat().into())
+        });
+        let recipient = cluster.chain.get_address(DESTINATION, 1);
+        let payments = [(); 100].map(|()| cluster.submit_payment(SOURCE, &[recipient], 1));
+        wait_for_answer(cluster, payments[99], PaymentStatus::Settled, 3_000).await;
+        assert_eq!(hint_bytes.load(Ordering::Relaxed), 100 * 8);
         assert_eq!(cluster.get_event_count("refused a proposal"), 0);
     });
 }

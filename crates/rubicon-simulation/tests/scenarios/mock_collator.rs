@@ -12,7 +12,7 @@ use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
 use rubicon_network::{Channel, Network};
 use rubicon_replica::protocol::{Proposal, QueueAnnouncement};
 use rubicon_simulation::Cluster;
-use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode, encode};
+use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode};
 
 use crate::{DESTINATION, SOURCE, get_header};
 
@@ -121,7 +121,13 @@ impl<'a> MockCollator<'a> {
         network.multicast(
             verifiers,
             Channel::Batch,
-            Bytes::from([&encode(&proposal)[..], &batch[..]].concat()),
+            Bytes::from(
+                [
+                    &rubicon_replica::protocol::encode_batch_header(&proposal, &[])[..],
+                    &batch[..],
+                ]
+                .concat(),
+            ),
         );
 
         self.cluster.sleep_ms(100).await;

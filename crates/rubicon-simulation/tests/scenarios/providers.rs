@@ -295,7 +295,11 @@ fn standby_cannot_displace_the_owners_batches() {
                 queue: None,
                 is_sealed: false,
             };
-            let message = [rubicon_types::encode(&proposal), batch].concat();
+            let message = [
+                rubicon_replica::protocol::encode_batch_header(&proposal, &[]),
+                batch,
+            ]
+            .concat();
             network.send(verifier, Channel::Batch, message.into());
             if index % 256 == 0 {
                 cluster.sleep_ms(10).await;
