@@ -9,6 +9,7 @@ use rubicon_shard::{
     mempool::{Batching, Candidate},
     window::SIGNATURE_WORK,
 };
+use rubicon_types::Address;
 
 use crate::{
     context::AdmissionContext,
@@ -24,6 +25,8 @@ pub(crate) struct Check<X> {
     pub refusal: Option<Refusal>,
     /// The sender in the final state; `None` if it does not exist.
     pub sender: Option<SenderStatus>,
+    /// The other counters of the sender whose waiting externals it overtakes.
+    pub overtaken_counters: Vec<Address>,
     /// `None` until the signature has been checked.
     pub is_signature_valid: Option<bool>,
 }
@@ -35,6 +38,7 @@ impl<X> Check<X> {
             debit: Debit::default(),
             refusal,
             sender: None,
+            overtaken_counters: Vec::new(),
             is_signature_valid: None,
         }
     }
@@ -79,17 +83,28 @@ pub(crate) async fn check_batch<A: Application>(
             .iter()
             .map(|check| A::Executor::get_sender(&check.candidate.external)),
     );
+    let engine = context.shard.get_latest_engine();
     let read_senders = |state: &ShardState<A::Executor>| {
         for (check, account) in checks.iter_mut().zip(state.get_final_accounts(&senders)) {
+            let Candidate {
+                external,
+                summary,
+                changes_keys,
+                ..
+            } = &mut check.candidate;
+            *changes_keys = A::changes_keys(external);
             check.sender =
-                account.map(|account| A::read_sender(account, &check.candidate.external));
+                account.map(|account| A::read_sender(engine.executor(), account, external));
+            if let Some(account) = account.filter(|_| *changes_keys) {
+                check.overtaken_counters = A::list_affected_counters(account, external);
+                // The mempool itself orders the externals of one counter.
+                (check.overtaken_counters).retain(|counter| *counter != summary.sender);
+            }
         }
     };
     let state_block = read_final_state(&context.shard, read_senders).await;
-    let engine = context.shard.get_latest_engine();
     for check in &mut checks {
         check.debit = A::compute_debit(engine.executor(), &check.candidate.external);
-        check.candidate.changes_keys = A::changes_keys(&check.candidate.external);
         check.refusal = match check.sender {
             // Anyone can name any sender. After a temporary refusal, a gateway would resend the
             // external, and hold that sender's own ones behind it.

@@ -1,4 +1,4 @@
-//! Keeps an account's externals out of blocks while a key change with its own counter is pending.
+//! Keeps a counter's externals out of blocks while another counter's change of its keys is pending.
 //!
 //! Those that followed it would be unauthorized, and would take block space without paying a fee.
 
@@ -8,16 +8,16 @@ use rubicon_engine::ExternalSummary;
 use rubicon_shard::mempool::Mempool;
 use rubicon_types::{Address, Hash};
 
-/// The ids of the accepted key changes, by account.
+/// The ids of the accepted key changes, by the address of the counter that they overtake.
 #[derive(Default)]
 pub(crate) struct PendingKeyChanges(BTreeMap<Address, BTreeSet<Hash>>);
 
 impl PendingKeyChanges {
-    /// Records the key change `id` of `account`, if `mempool` has accepted it.
-    pub fn add_change<X>(&mut self, mempool: &mut Mempool<X>, account: Address, id: Hash) {
+    /// Records the key change `id`, which overtakes `counter`, if `mempool` has accepted it.
+    pub fn add_change<X>(&mut self, mempool: &mut Mempool<X>, counter: Address, id: Hash) {
         if mempool.contains_external(&id) {
-            mempool.reject_held_externals(account);
-            self.0.entry(account).or_default().insert(id);
+            mempool.reject_held_externals(counter);
+            self.0.entry(counter).or_default().insert(id);
         }
     }
 

@@ -176,31 +176,16 @@ impl<A: Application> AdmissionPipeline<A> {
                     .charge_destinations(now.chain_ms, &check.candidate.external, get_coverage)
                     .err();
                 if check.refusal.is_none() {
-                    self.accept_candidate(&mut mempool, check.candidate, next_sequence, &funding);
+                    let id = check.candidate.summary.id;
+                    mempool.accept_candidate(check.candidate, next_sequence, &funding);
+                    for counter in check.overtaken_counters {
+                        self.key_changes.add_change(&mut mempool, counter, id);
+                    }
                     continue;
                 }
             }
             mempool.drop_candidate(&mut check.candidate);
             self.answer_check(check, resolution, outcomes, dispatcher);
-        }
-    }
-
-    #[inline]
-    fn accept_candidate(
-        &mut self,
-        mempool: &mut Mempool<ExternalOf<A>>,
-        candidate: Candidate<ExternalOf<A>>,
-        next_sequence: u64,
-        funding: &Funding,
-    ) {
-        let ExternalSummary { id, sender, .. } = candidate.summary;
-        // The mempool itself orders a key change that uses its account's sequence numbers.
-        let overtaken_account = (candidate.changes_keys)
-            .then(|| A::Executor::get_sender(&candidate.external))
-            .filter(|account| *account != sender);
-        mempool.accept_candidate(candidate, next_sequence, funding);
-        if let Some(account) = overtaken_account {
-            self.key_changes.add_change(mempool, account, id);
         }
     }
 
@@ -323,13 +308,16 @@ impl<A: Application> AdmissionPipeline<A> {
 
     /// Gives the mempool the final balance of the sender of `external`.
     pub async fn update_balance(&mut self, external: &ExternalOf<A>) {
-        let (sender, mut balance) = (ExternalSummary::new::<A>(external).sender, 0);
+        let (engine, mut balance) = (self.context.shard.get_latest_engine(), 0);
         read_final_state(&self.context.shard, |state| {
-            balance = (state.get_final_account(&sender))
-                .map_or(0, |account| A::read_sender(account, external).balance);
+            balance = (state.get_final_account(&A::Executor::get_sender(external)))
+                .map_or(0, |account| {
+                    A::read_sender(engine.executor(), account, external).balance
+                });
         })
         .await;
-        self.mempool.lock().0.update_balance(sender, balance);
+        let counter = A::Executor::get_sequence_owner(external);
+        self.mempool.lock().0.update_balance(counter, balance);
     }
 
     pub fn report_metrics(&self) {

@@ -5,12 +5,10 @@
 use std::{error::Error, sync::Arc};
 
 use rubicon_engine::{
-    AccountState, BlockInputs, Cost, Engine, Executor, InboundQueue, InboundSlice, Outbox, Segment,
+    BlockInputs, Cost, Engine, Executor, InboundQueue, InboundSlice, Outbox, PlainAccount, Segment,
     ShardState, SizeBounds, SlotContext, derive_size_bounds,
 };
-use rubicon_types::{
-    Address, ByteReader, DecodeError, EpochConfig, Hash, ShardId, TICK_MS, encode,
-};
+use rubicon_types::{Address, EpochConfig, Hash, ShardId, TICK_MS};
 
 const SHARD_COUNT: u8 = 2;
 const ACCEPTED: u8 = 0;
@@ -23,27 +21,11 @@ const COUNT_COST: Cost = Cost {
     work: 4,
     max_emitted: 0,
 };
-const MEMBER_BYTES: u64 = 9;
+/// The flags and two differences.
+const MAX_CHANGE_BYTES: u64 = 21;
 
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Member {
-    has_ballot: bool,
-    vote_count: u64,
-}
-
-impl AccountState for Member {
-    fn write_to(&self, output: &mut Vec<u8>) {
-        output.extend(encode(&(self.has_ballot, self.vote_count)));
-    }
-
-    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        let (has_ballot, vote_count) = reader.read_borsh()?;
-        Ok(Self {
-            has_ballot,
-            vote_count,
-        })
-    }
-}
+/// Its `balance` is the number of votes received, and its `next_sequence` that of the votes cast.
+type Member = PlainAccount;
 
 /// The voter's address, then the candidate's.
 #[derive(Clone, Debug)]
@@ -78,7 +60,7 @@ impl Executor for Poll {
     }
 
     fn get_size_bounds(&self) -> SizeBounds {
-        derive_size_bounds(MEMBER_BYTES, 0, VOTE_COST, COUNT_COST)
+        derive_size_bounds(MAX_CHANGE_BYTES, 0, VOTE_COST, COUNT_COST)
     }
 
     fn execute_external(
@@ -89,7 +71,7 @@ impl Executor for Poll {
     ) -> u8 {
         let had_ballot = slot
             .get_account()
-            .is_some_and(|member| std::mem::take(&mut member.has_ballot));
+            .is_some_and(|member| std::mem::replace(&mut member.next_sequence, 1) == 0);
         if !had_ballot {
             return REJECTED;
         }
@@ -103,7 +85,7 @@ impl Executor for Poll {
         _payload: &[u8],
         _outbox: &mut Outbox,
     ) -> u8 {
-        slot.get_or_create_account().vote_count += 1;
+        slot.get_or_create_account().balance += 1;
         ACCEPTED
     }
 }
@@ -113,15 +95,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let (voters, candidate) = ([0, 2, 4].map(|byte| Address([byte; 32])), Address([1; 32]));
     let create_engine = |shard| Engine::new(Poll, ShardId(shard), &EpochConfig::new(SHARD_COUNT));
 
-    let members = voters.map(|voter| {
-        (
-            voter,
-            Member {
-                has_ballot: true,
-                vote_count: 0,
-            },
-        )
-    });
+    let members = voters.map(|voter| (voter, Member::default()));
     let mut voter_state = ShardState::from_genesis_accounts(ShardId(0), members);
     let externals = [0, 1, 2, 0]
         .map(|index| Vote([voters[index].0, candidate.0]))
@@ -146,7 +120,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     create_engine(1).build_block(&mut candidate_state, &inputs, &queue, None)?;
     let vote_count = candidate_state
         .get_account(&candidate)
-        .map_or(0, |member| member.vote_count);
+        .map_or(0, |member| member.balance);
     assert_eq!(vote_count, 3);
     println!("the candidate has {vote_count} votes");
     Ok(())

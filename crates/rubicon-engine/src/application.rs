@@ -1,7 +1,7 @@
 //! What a node needs from an application, besides its [`Executor`].
 
 use bytes::Bytes;
-use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash, Slice};
+use rubicon_types::{AccountState, Address, ByteReader, DecodeError, EpochConfig, Hash, Slice};
 
 use crate::{Block, Engine, Executor};
 
@@ -176,7 +176,14 @@ pub trait Application: Clone + Send + Sync + 'static {
     }
 
     /// Reads the fields of `account` that admission and the API use.
-    fn summarize_account(account: &AccountOf<Self>) -> AccountSummary;
+    fn summarize_account(account: &AccountOf<Self>) -> AccountSummary {
+        let (plain, _) = account.as_parts();
+        AccountSummary {
+            next_sequence: plain.next_sequence,
+            balance: plain.balance,
+            is_closed: false,
+        }
+    }
 
     /// Whether the keys that signed `_external` may act for `_account`, its sender. The default
     /// suits an application in which the address is the key.
@@ -190,13 +197,33 @@ pub trait Application: Clone + Send + Sync + 'static {
         false
     }
 
-    /// Reads what admission needs from `account`, the sender of `external`.
+    /// The [counters](Executor::get_sequence_owner) of `_account` whose signers `external`, which
+    /// [changes keys](Self::changes_keys), may deauthorize. Unless it has the same counter, it overtakes
+    /// their waiting externals, and new ones are refused until it is final.
+    fn list_affected_counters(
+        _account: &AccountOf<Self>,
+        external: &ExternalOf<Self>,
+    ) -> Vec<Address> {
+        vec![Self::Executor::get_sender(external)]
+    }
+
+    /// The lowest unused number of the [counter](Executor::get_sequence_owner) of `_external`, which runs on `account`.
     #[inline]
-    fn read_sender(account: &AccountOf<Self>, external: &ExternalOf<Self>) -> SenderStatus {
-        let summary = Self::summarize_account(account);
+    fn get_next_sequence(account: &AccountOf<Self>, _external: &ExternalOf<Self>) -> u64 {
+        Self::summarize_account(account).next_sequence
+    }
+
+    /// Reads what admission needs from `account`, on which `external` runs, for the counter of `external`.
+    /// `_executor` has the latest configuration, which may name keys that act on other parties' accounts.
+    #[inline]
+    fn read_sender(
+        _executor: &Self::Executor,
+        account: &AccountOf<Self>,
+        external: &ExternalOf<Self>,
+    ) -> SenderStatus {
         SenderStatus {
-            next_sequence: summary.next_sequence,
-            balance: summary.balance,
+            next_sequence: Self::get_next_sequence(account, external),
+            balance: Self::summarize_account(account).balance,
             is_authorized: Self::is_authorized(account, external),
         }
     }

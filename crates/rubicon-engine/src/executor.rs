@@ -53,10 +53,10 @@ pub fn derive_size_bounds(
 pub trait Executor: Send + Sync + 'static {
     /// A client's message. `as_ref` returns its self-delimiting encoding, below 64 KiB.
     type External: AsRef<[u8]> + Clone + Debug + Send + Sync;
-    /// The state of one account.
+    /// The application's view of one account. The engine stores only its [parts](AccountState::as_parts).
     type Account: AccountState;
 
-    /// The account on which `external` runs.
+    /// The account on which `external` runs. For a delegated external, that is not the signer's.
     fn get_sender(external: &Self::External) -> Address;
 
     /// The id under which the header commits to the outcome of `external`.

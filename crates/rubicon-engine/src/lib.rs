@@ -38,6 +38,8 @@ pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};
 pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext, derive_size_bounds};
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use record::decode_record_header;
-pub use rubicon_types::{AccountState, SizeBounds, varint};
+pub use rubicon_types::{
+    AccountState, Extension, ExtensionEntry, Extensions, PlainAccount, SizeBounds, varint,
+};
 pub use state::{AccountDirectory, PartialAbsenceProof, ShardState, StateSnapshot};
 pub use workers::SlotPool;

@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use rubicon_engine::{
-    AccountState, Block, BlockInputs, Cost, DECLARATION_EXCEEDED, Engine, Executor, InboundQueue,
-    InboundSlice, Outbox, QueueInputs, Segment, ShardState, SizeBounds, SlotContext,
+    Block, BlockInputs, Cost, DECLARATION_EXCEEDED, Engine, Executor, InboundQueue, InboundSlice,
+    Outbox, PlainAccount, QueueInputs, Segment, ShardState, SizeBounds, SlotContext,
     derive_size_bounds,
 };
 use rubicon_types::{
-    Address, BlockTrace, ByteReader, DecodeError, EpochConfig, Hash, MAX_PAYLOAD_BYTES, ShardId,
-    TraceEvent,
+    Address, BlockTrace, EpochConfig, Hash, MAX_PAYLOAD_BYTES, ShardId, TraceEvent,
 };
 
 const SHARD: ShardId = ShardId(0);
@@ -29,26 +28,12 @@ const DERIVE_TOO_MANY: u8 = 5;
 const SEND_AND_DERIVE: u8 = 6;
 const SEND_FAILING_MESSAGE: u8 = 7;
 
-/// The number of messages that the account has run.
-#[derive(Clone, Debug, Default, PartialEq)]
-struct Count(u8);
-
-impl AccountState for Count {
-    fn write_to(&self, output: &mut Vec<u8>) {
-        output.push(self.0);
-    }
-
-    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        reader.read_u8().map(Self)
-    }
-}
-
-/// Its externals are a command and a sender.
+/// Its externals are a command and a sender. An account's balance is the number of messages that it has run.
 struct Counter;
 
 impl Executor for Counter {
     type External = [u8; 2];
-    type Account = Count;
+    type Account = PlainAccount;
 
     fn get_sender(external: &[u8; 2]) -> Address {
         Address([external[1]; 32])
@@ -67,12 +52,12 @@ impl Executor for Counter {
     }
 
     fn get_size_bounds(&self) -> SizeBounds {
-        derive_size_bounds(1, u8::MAX, COST, COST)
+        derive_size_bounds(11, u8::MAX, COST, COST)
     }
 
     fn execute_external(
         &self,
-        slot: &mut SlotContext<'_, Count>,
+        slot: &mut SlotContext<'_, PlainAccount>,
         external: &[u8; 2],
         outbox: &mut Outbox,
     ) -> u8 {
@@ -90,7 +75,7 @@ impl Executor for Counter {
 
     fn execute_internal(
         &self,
-        slot: &mut SlotContext<'_, Count>,
+        slot: &mut SlotContext<'_, PlainAccount>,
         payload: &[u8],
         outbox: &mut Outbox,
     ) -> u8 {
@@ -100,9 +85,9 @@ impl Executor for Counter {
         }
         slot.collect_fee(1);
         let count = slot.get_or_create_account();
-        count.0 += 1;
+        count.balance += 1;
         match command {
-            SEND_COUNT | SEND_AND_DERIVE => outbox.send(TARGET, &[DO_NOTHING, count.0]),
+            SEND_COUNT | SEND_AND_DERIVE => outbox.send(TARGET, &[DO_NOTHING, count.balance as u8]),
             SEND_TOO_MANY => (0..3).for_each(|_| outbox.forward(TARGET, &[DO_NOTHING])),
             SEND_TOO_LONG => outbox.send(TARGET, &[0; MAX_PAYLOAD_BYTES + 1]),
             WORK_TOO_LONG => while slot.consume_work(3) {},
@@ -167,7 +152,13 @@ fn external_that_exceeds_its_declaration_has_no_effect() {
             SEND_COUNT,
         ];
         assert_eq!(block.outcomes, expected);
-        assert_eq!(state.get_account(&Address([1; 32])), Some(&Count(2)));
+        assert_eq!(
+            state.get_account(&Address([1; 32])),
+            Some(&PlainAccount {
+                balance: 2,
+                next_sequence: 0
+            })
+        );
         assert_eq!((block.header.account_count, block.header.fees), (1, 2));
         assert_eq!(block.diff.get_slice(SHARD).unwrap().len(), 2);
         assert_eq!(block.header.progress.forwarding_edges, []);

@@ -72,7 +72,7 @@ impl Reader<'_> {
             .tip
             .get_shard(self.get_shard(&sender))?
             .get_complete_locations();
-        let prefix = self.encode_prefix(select_sequence_index(payment), &sender);
+        let prefix = self.encode_prefix(AccountIndex::Counter(payment.counter()), &sender);
         let mut slots = self.list_rows::<SlotRow>(&prefix, locations, Order::OldestFirst);
         Ok(slots.next().transpose()?.is_some())
     }
@@ -81,7 +81,7 @@ impl Reader<'_> {
     fn find_sequence_user(&mut self, payment: &SignedPayment) -> Result<Option<Execution>> {
         let (sender, sequence) = (payment.sender(), payment.sequence());
         let shard = self.get_shard(&sender);
-        let prefix = self.encode_prefix(select_sequence_index(payment), &sender);
+        let prefix = self.encode_prefix(AccountIndex::Counter(payment.counter()), &sender);
         let locations = self.tip.get_shard(shard)?.get_locations();
         let is_reached = |_, slot: &SlotRow| Ok(slot.next_sequence > sequence);
         let Some((start, slot)) = self.search_rows(&prefix, locations, is_reached)? else {
@@ -90,7 +90,7 @@ impl Reader<'_> {
         for location in (start.0..).take(slot.message_count as usize).map(Location) {
             if let Some(execution) = self.read_execution(shard, location)?
                 && execution.row.outcome.consumes_sequence()
-                && execution.payment.uses_key_sequence() == payment.uses_key_sequence()
+                && execution.payment.counter() == payment.counter()
                 && execution.payment.sequence() >= sequence
             {
                 return Ok(Some(execution));
@@ -293,13 +293,5 @@ impl Reader<'_> {
             _ => self.read_part(block, BlockPart::Bounces)?,
         };
         Ok(Some((row.head, BounceList::new(bounces))))
-    }
-}
-
-/// The index of the payments that share a counter with `payment`.
-fn select_sequence_index(payment: &SignedPayment) -> AccountIndex<'static> {
-    match payment.uses_key_sequence() {
-        true => AccountIndex::KeyChanges,
-        false => AccountIndex::DebitSlots,
     }
 }

@@ -2,7 +2,9 @@
 
 use borsh::BorshSerialize;
 use rubicon_api::proto::EntryKind;
-use rubicon_ledger::{ExecutedMessage, Outcome, Payments, SignedPayment, Transfer, TransferKind};
+use rubicon_ledger::{
+    Counter, ExecutedMessage, Outcome, Payments, SignedPayment, Transfer, TransferKind,
+};
 use rubicon_types::{
     Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
     build_outcome_tree, encode,
@@ -114,7 +116,7 @@ impl BlockWriter<'_, '_> {
         if std::mem::take(&mut self.has_entries) {
             let index = match slot.next_sequence {
                 0 => AccountIndex::CreditSlots,
-                _ => AccountIndex::DebitSlots,
+                _ => AccountIndex::Counter(Counter::Payments),
             };
             let start = Location(self.get_location().0 - u64::from(slot.message_count));
             self.add_account_row(index, start, slot);
@@ -182,13 +184,14 @@ impl BlockWriter<'_, '_> {
             };
             self.add_entry(executed, payment.reference());
             let next_sequence = payment.sequence() + 1;
-            if payment.uses_key_sequence() {
+            let counter = payment.counter();
+            if counter != Counter::Payments {
                 let row = SlotRow {
                     message_count: 1,
                     change: 0,
                     next_sequence,
                 };
-                self.add_account_row(AccountIndex::KeyChanges, self.get_location(), row);
+                self.add_account_row(AccountIndex::Counter(counter), self.get_location(), row);
             } else {
                 self.slot.next_sequence = next_sequence;
             }

@@ -28,6 +28,7 @@
 //! time, so compaction never rewrites them, and expired ones are dropped by whole files.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_ledger::Counter;
 use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
 
 pub(crate) const TIP_KEY: [u8; 1] = [0];
@@ -74,12 +75,12 @@ impl Location {
 /// The kinds of index rows that belong to one account.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum AccountIndex<'a> {
+    /// The slots without a payment under [`Counter::Payments`].
     CreditSlots,
-    DebitSlots,
+    /// The slots with one; for a named counter, a row of the same form for each of its payments.
+    Counter(Counter),
     Reference(&'a [u8]),
     Balances,
-    /// One row, as in `DebitSlots`, for each payment that used a key sequence number.
-    KeyChanges,
 }
 
 /// The start of the keys of `index` for `account`, which is in `shard`.
@@ -91,8 +92,8 @@ pub(crate) fn encode_account_prefix(
 ) -> [u8; 12] {
     let (tag, hash) = match index {
         AccountIndex::CreditSlots => (3, blake3::keyed_hash(&salt.0, &account.0)),
-        AccountIndex::DebitSlots => (4, blake3::keyed_hash(&salt.0, &account.0)),
-        AccountIndex::KeyChanges => (7, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::Counter(Counter::Payments) => (4, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::Counter(Counter::Keys) => (7, blake3::keyed_hash(&salt.0, &account.0)),
         AccountIndex::Reference(reference) => (
             5,
             blake3::keyed_hash(&salt.0, &[&account.0, reference].concat()),

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use bytes::Bytes;
 use itertools::Itertools;
 use lsm_tree::{AbstractTree, Guard};
-use rubicon_ledger::SignedPayment;
+use rubicon_ledger::{Counter, SignedPayment};
 use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 use crate::{
@@ -167,14 +167,17 @@ impl<'a> Reader<'a> {
         locations: Range<Location>,
         order: Order,
     ) -> IndexRows<SlotRow> {
-        let [credits, debits] =
-            [AccountIndex::CreditSlots, AccountIndex::DebitSlots].map(|index| {
-                self.list_rows(
-                    &self.encode_prefix(index, account),
-                    locations.clone(),
-                    order,
-                )
-            });
+        let [credits, debits] = [
+            AccountIndex::CreditSlots,
+            AccountIndex::Counter(Counter::Payments),
+        ]
+        .map(|index| {
+            self.list_rows(
+                &self.encode_prefix(index, account),
+                locations.clone(),
+                order,
+            )
+        });
         Box::new(
             credits.merge_by(debits, move |left, right| match (left, right) {
                 (Ok((left, _)), Ok((right, _))) => (left < right) == (order == Order::OldestFirst),

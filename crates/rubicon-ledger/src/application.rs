@@ -18,7 +18,7 @@ pub struct PaymentsApplication;
 impl Application for PaymentsApplication {
     type Executor = Payments;
 
-    const MAX_ACCOUNT_BYTES: u64 = 400;
+    const MAX_ACCOUNT_BYTES: u64 = crate::MAX_ACCOUNT_BYTES as u64;
 
     fn create_executor(&self, config: &EpochConfig) -> Payments {
         Payments::new(config)
@@ -142,7 +142,16 @@ impl Application for PaymentsApplication {
     }
 
     #[inline]
-    fn read_sender(account: &Account, payment: &SignedPayment) -> SenderStatus {
+    fn get_next_sequence(account: &Account, payment: &SignedPayment) -> u64 {
+        account.get_next_sequence(payment)
+    }
+
+    #[inline]
+    fn read_sender(
+        _executor: &Payments,
+        account: &Account,
+        payment: &SignedPayment,
+    ) -> SenderStatus {
         SenderStatus {
             next_sequence: account.get_next_sequence(payment),
             balance: match account.can_underpay_fee(payment) {

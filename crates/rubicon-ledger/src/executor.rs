@@ -12,9 +12,9 @@ use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
 use crate::{
     Account, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, OpeningRule, Outcome, SignedPayment,
     Transfer, TransferKind,
-    account::KeyChanges,
     action::ActionContext,
     cost::{count_fees, declare_cost, declare_work},
+    extension::Digest,
     fee_pool::is_fee_pool,
 };
 
@@ -52,23 +52,6 @@ pub fn list_credits(
 #[inline]
 pub(crate) fn exceeds_max_fee(payment: &SignedPayment, fee: Option<u64>) -> bool {
     (payment.max_fee()).is_some_and(|max_fee| fee.is_none_or(|fee| fee > max_fee))
-}
-
-#[inline]
-fn consume_sequence(account: &mut Account, payment: &SignedPayment) {
-    if payment.uses_key_sequence() {
-        let key_changes = KeyChanges {
-            next_key_sequence: payment.sequence() + 1,
-            // Like an ordinary payment, any other action lets the next key change underpay its fee.
-            payment_sequence: match payment.changes_keys() {
-                false => 0,
-                true => account.next_sequence,
-            },
-        };
-        account.update_extension(|extension| extension.key_changes = key_changes);
-    } else {
-        account.next_sequence = payment.sequence() + 1;
-    }
 }
 
 /// The payments executor, with the epoch's parameters that it needs.
@@ -197,7 +180,7 @@ impl Payments {
             fee = fee.min(Some(account.balance));
         }
         let sequence_count = payment.sequence() + 1 - next_sequence;
-        consume_sequence(account, payment);
+        account.consume_sequence(payment);
         self.run_rounds(account, &payment.id().0);
 
         let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
@@ -267,7 +250,7 @@ impl Payments {
             Outcome::Forwarded
         };
         let pool = slot.get_or_create_account();
-        pool.update_extension(|extension| extension.issuance = issuance);
+        pool.set_issuance(issuance);
         self.run_rounds(pool, &transfer.encode());
         Some(outcome)
     }
@@ -346,7 +329,7 @@ impl Payments {
         let first = blake3::hash(&seed[..32 + message.len()]);
         let last =
             (1..self.execution_rounds).fold(first, |digest, _| blake3::hash(digest.as_bytes()));
-        account.update_extension(|extension| extension.digest = Hash(last.into()));
+        account.extensions.set(Some(Digest(Hash(last.into()))));
     }
 }
 

@@ -1,5 +1,6 @@
 //! The keys that control an account.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, ByteReader, DecodeError, Hash, SecretKey};
 
 use crate::{Account, PAYMENT_NAMESPACE, PaymentContent, SignedPayment, content::check_range};
@@ -8,7 +9,7 @@ use crate::{Account, PAYMENT_NAMESPACE, PaymentContent, SignedPayment, content::
 pub const MAX_KEYS: usize = 8;
 
 /// Any `threshold` of `keys` can sign for the account.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct KeySet {
     /// From 1 to the number of keys.
     pub threshold: u8,
@@ -41,15 +42,6 @@ impl KeySet {
             keys: keys.iter().copied().map(Address).collect(),
         })
     }
-}
-
-/// The address that names the key sequence of `account` in outcome leaves and queues. It is in the
-/// account's shard, and nobody knows a secret key for it, so no other payment uses its numbers.
-#[cold]
-pub(crate) fn derive_key_sequence_owner(account: &Address) -> Address {
-    let mut bytes = Hash::of(&[b"rubicon/key-sequence", &account.0[..]].concat()).0;
-    bytes[..4].copy_from_slice(&account.0[..4]);
-    Address(bytes)
 }
 
 /// Appends `count:u8 key:32{count}`. The count saturates, so that [`read_keys`] refuses a long list.

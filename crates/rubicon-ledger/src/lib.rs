@@ -17,8 +17,10 @@ mod application;
 mod codec;
 mod content;
 mod cost;
+mod counter;
 #[cfg(feature = "executor")]
 mod executor;
+mod extension;
 mod external_groups;
 mod fee_pool;
 mod keys;
@@ -38,14 +40,16 @@ mod unproved_credits;
 mod verdict;
 mod verified_trace;
 
-pub use account::{Account, ForwardingRule, Issuance};
+pub use account::Account;
 pub use action::{Action, ActionKind, MAX_TRANSFERS, Recipient};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
 pub use content::PaymentContent;
 pub use cost::declare_work;
+pub use counter::Counter;
 #[cfg(feature = "executor")]
 pub use executor::{Payments, list_credits};
+pub use extension::{ForwardingRule, Issuance, MAX_ACCOUNT_BYTES};
 pub use external_groups::verify_external_groups;
 pub use fee_pool::get_fee_pool;
 pub use keys::{AccountSigner, KeySet, MAX_KEYS};

@@ -22,10 +22,9 @@ use rubicon_types::{
 };
 
 use crate::{
-    MAX_KEYS, MAX_TRANSFERS, PaymentContent,
+    Counter, MAX_KEYS, MAX_TRANSFERS, PaymentContent,
     action::{EncodedAction, RECIPIENT_BYTES},
     content::{count_optional_bytes, validate_content},
-    keys::derive_key_sequence_owner,
 };
 
 /// The signature namespace of payments.
@@ -112,7 +111,11 @@ impl SignedPayment {
         let sender = Self::peek_sender(bytes)?;
         Some(match bytes[1] & USES_KEY_SEQUENCE {
             0 => sender,
-            _ => derive_key_sequence_owner(&sender),
+            _ => {
+                validate_content(&mut ByteReader::new(bytes)).ok()?;
+                let action = EncodedAction(&bytes[find_action_offset(bytes)..]);
+                action.get_named_counter().derive_address(sender)
+            }
         })
     }
 
@@ -144,7 +147,7 @@ impl SignedPayment {
         Some(u64::from_le_bytes(*field))
     }
 
-    /// The paying account.
+    /// The account on which the payment runs. Its signers may be another party; see [`Counter`].
     #[inline]
     pub fn sender(&self) -> Address {
         Address(self.read_array(SENDER_OFFSET))
@@ -168,11 +171,19 @@ impl SignedPayment {
         self.bytes[1] & USES_KEY_SEQUENCE != 0
     }
 
-    /// Names the counter to which [`sequence`](Self::sequence) belongs: the sender, or with
-    /// `uses_key_sequence` an address derived from it. Only payments with equal values are ordered.
+    /// The counter of the sender to which [`sequence`](Self::sequence) belongs.
+    #[inline]
+    pub fn counter(&self) -> Counter {
+        match self.uses_key_sequence() {
+            false => Counter::Payments,
+            true => self.encoded_action().get_named_counter(),
+        }
+    }
+
+    /// The [address](Counter::derive_address) of that counter. Only payments with equal values are ordered.
     #[inline]
     pub fn sequence_owner(&self) -> Address {
-        Self::peek_sequence_owner(&self.bytes).expect("the layout was validated")
+        self.counter().derive_address(self.sender())
     }
 
     /// See [`PaymentContent::max_fee`].
@@ -275,12 +286,12 @@ impl SignedPayment {
 
     #[inline]
     fn action_offset(&self) -> usize {
-        self.reference_end_offset() + count_optional_bytes(self.bytes[1])
+        find_action_offset(&self.bytes)
     }
 
     #[inline]
     fn reference_end_offset(&self) -> usize {
-        REFERENCE_OFFSET + usize::from(self.bytes[REFERENCE_OFFSET - 1])
+        find_reference_end_offset(&self.bytes)
     }
 
     #[inline]
@@ -289,6 +300,16 @@ impl SignedPayment {
             .first_chunk()
             .expect("the layout was validated")
     }
+}
+
+#[inline]
+fn find_action_offset(payment: &[u8]) -> usize {
+    find_reference_end_offset(payment) + count_optional_bytes(payment[1])
+}
+
+#[inline]
+fn find_reference_end_offset(payment: &[u8]) -> usize {
+    REFERENCE_OFFSET + usize::from(payment[REFERENCE_OFFSET - 1])
 }
 
 impl AsRef<[u8]> for SignedPayment {

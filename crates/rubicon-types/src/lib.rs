@@ -18,6 +18,7 @@ mod epoch;
 mod epoch_change;
 mod epoch_config;
 pub mod exact_u64;
+mod extensions;
 mod genesis;
 mod hash;
 mod header;
@@ -42,7 +43,7 @@ pub mod v1;
 pub mod varint;
 
 pub use absence::AbsenceProof;
-pub use account_state::AccountState;
+pub use account_state::{AccountState, PlainAccount};
 pub use address::{Address, AddressError};
 pub use address_filter::{AddressDigest, AddressFilter};
 pub use approval::{Approval, compute_quorum};
@@ -59,6 +60,7 @@ pub use epoch_config::{
     ConfigError, EpochConfig, PROTOCOL_VERSION, RECONFIGURABLE_VERSION, ShardAssignment,
     TEST_PROTOCOL_VERSION, ValidatorKeys, VoteScheme, get_rules_version, is_test_version,
 };
+pub use extensions::{Extension, ExtensionEntry, Extensions};
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;
 pub use header::Header;

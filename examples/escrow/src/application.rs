@@ -1,11 +1,11 @@
 //! Connects the messages and the executor to a node.
 
 use bytes::Bytes;
-use rubicon_engine::{AccountSummary, Application, Debit, OutcomeClass};
+use rubicon_engine::{Application, Debit, OutcomeClass};
 use rubicon_recovery::Recoverable;
 use rubicon_types::{DecodeError, EpochConfig, Hash};
 
-use crate::{Account, Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
+use crate::{Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub struct EscrowApplication;
@@ -42,14 +42,6 @@ impl Application for EscrowApplication {
         Debit {
             fee: executor.fee,
             total: executor.fee.saturating_add(amount),
-        }
-    }
-
-    fn summarize_account(account: &Account) -> AccountSummary {
-        AccountSummary {
-            next_sequence: account.next_sequence,
-            balance: account.balance,
-            is_closed: false,
         }
     }
 

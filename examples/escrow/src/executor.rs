@@ -1,10 +1,9 @@
 //! The accounts, and the rules that change them.
 
-use std::collections::BTreeMap;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{
-    AccountState, Application, Cost, Executor, Outbox, SizeBounds, SlotContext, derive_size_bounds,
+    AccountState, Application, Cost, Executor, Extension, ExtensionEntry, Extensions, Outbox,
+    PlainAccount, SizeBounds, SlotContext, derive_size_bounds,
 };
 use rubicon_types::{
     Address, ByteReader, CREDIT_WORK, DEBIT_WORK, DecodeError, Hash, decode, encode,
@@ -17,12 +16,12 @@ pub const MAX_ESCROWS: usize = 64;
 /// The work of a message relative to a payment's. A full account has 3 KB to copy and hash.
 const WORK_FACTOR: u64 = 10;
 
-#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Account {
     pub balance: u64,
     pub next_sequence: u64,
-    /// By id.
-    pub escrows: BTreeMap<u64, Escrow>,
+    /// One [`Escrow`] per id.
+    pub extensions: Extensions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -32,13 +31,53 @@ pub struct Escrow {
     pub deadline_ms: u64,
 }
 
+impl Extension for Escrow {
+    const TAG: u8 = 1;
+}
+
 impl AccountState for Account {
+    fn from_parts(plain: PlainAccount, extensions: Extensions) -> Self {
+        Self {
+            balance: plain.balance,
+            next_sequence: plain.next_sequence,
+            extensions,
+        }
+    }
+
+    fn as_parts(&self) -> (PlainAccount, &Extensions) {
+        let plain = PlainAccount {
+            balance: self.balance,
+            next_sequence: self.next_sequence,
+        };
+        (plain, &self.extensions)
+    }
+
+    fn check_extension(entry: ExtensionEntry<'_>) -> Result<(), DecodeError> {
+        entry.decode_value::<Escrow>().map(drop)
+    }
+
     fn write_to(&self, output: &mut Vec<u8>) {
-        output.extend(encode(self));
+        let escrows = Vec::from_iter(self.extensions.list::<Escrow>());
+        output.extend(encode(&(self.balance, self.next_sequence, escrows)));
     }
 
     fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        reader.read_borsh()
+        let (balance, next_sequence, escrows): (_, _, Vec<(u64, Escrow)>) = reader.read_borsh()?;
+        let mut extensions = Extensions::default();
+        (escrows.into_iter()).for_each(|(id, escrow)| extensions.set_by_id(id, Some(escrow)));
+        Ok(Self {
+            balance,
+            next_sequence,
+            extensions,
+        })
+    }
+
+    fn write_change(&self, _old: &Self, output: &mut Vec<u8>) {
+        self.write_to(output);
+    }
+
+    fn read_change(_old: &Self, reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
+        Self::read_from(reader)
     }
 }
 
@@ -148,30 +187,33 @@ fn apply_action(
     outbox: &mut Outbox,
 ) -> Option<()> {
     match content.action {
-        Action::Open { .. } if account.escrows.len() >= MAX_ESCROWS => return None,
+        Action::Open { .. } if account.extensions.list::<Escrow>().count() >= MAX_ESCROWS => {
+            return None;
+        }
         Action::Open {
             payee,
             amount,
             deadline_ms,
         } => {
             account.balance = account.balance.checked_sub(amount)?;
-            account.escrows.insert(
-                content.sequence,
-                Escrow {
-                    payee,
-                    amount,
-                    deadline_ms,
-                },
-            );
+            let escrow = Escrow {
+                payee,
+                amount,
+                deadline_ms,
+            };
+            account.extensions.set_by_id(content.sequence, Some(escrow));
         }
         Action::Release { escrow_id } => {
             // The destination and the amount come from the account, not from the message.
-            let escrow = account.escrows.remove(&escrow_id)?;
+            let escrow: Escrow = account.extensions.get_by_id(escrow_id)?;
+            account.extensions.set_by_id::<Escrow>(escrow_id, None);
             outbox.send(escrow.payee, &encode(&escrow.amount));
         }
         Action::Reclaim { escrow_id } => {
-            (account.escrows.get(&escrow_id)).filter(|escrow| escrow.deadline_ms < now_ms)?;
-            account.balance += account.escrows.remove(&escrow_id)?.amount;
+            let escrow = (account.extensions.get_by_id::<Escrow>(escrow_id))
+                .filter(|escrow| escrow.deadline_ms < now_ms)?;
+            account.extensions.set_by_id::<Escrow>(escrow_id, None);
+            account.balance += escrow.amount;
         }
     }
     Some(())

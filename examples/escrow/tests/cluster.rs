@@ -34,10 +34,8 @@ fn list_full_accounts() -> impl Iterator<Item = (Address, Account)> {
         amount: 1,
         deadline_ms: 0,
     };
-    let account = Account {
-        escrows: (0..).zip([escrow; MAX_ESCROWS]).collect(),
-        ..Account::default()
-    };
+    let mut account = Account::default();
+    (0..MAX_ESCROWS as u64).for_each(|id| account.extensions.set_by_id(id, Some(escrow)));
     (0u64..)
         .map(|index| Address(Hash::of_value("full-account", &index).0))
         .filter(|address| address.shard(SHARD_COUNT) == ShardId(1))
@@ -140,7 +138,8 @@ async fn escrow_is_released_once_across_shards_after_the_collators_lose_their_di
         .await?
         .account
         .unwrap();
-    assert_eq!((locked.balance, locked.escrows[&0].amount), (749, 250));
+    let escrow: Escrow = locked.extensions.get_by_id(0).unwrap();
+    assert_eq!((locked.balance, escrow.amount), (749, 250));
     let error = submit_message(&client, &sign(0, open(1, 0)))
         .await
         .unwrap_err();

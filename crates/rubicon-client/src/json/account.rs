@@ -59,7 +59,7 @@ impl AccountJson {
                 to: rule.target,
                 share_basis_points: rule.share_basis_points,
             }),
-            key_set: state.key_set().cloned().map(KeySetJson::from),
+            key_set: state.key_set().map(KeySetJson::from),
             shard: account.shard,
             height: account.height,
             master_height: account.master_height,

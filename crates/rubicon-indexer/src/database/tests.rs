@@ -90,7 +90,10 @@ fn create_index_rows(height: u64) -> Vec<Row> {
             encode(&(SHARD, location)),
         ),
         (create_key(AccountIndex::CreditSlots), encode(&slot)),
-        (create_key(AccountIndex::DebitSlots), encode(&slot)),
+        (
+            create_key(AccountIndex::Counter(rubicon_ledger::Counter::Payments)),
+            encode(&slot),
+        ),
         (create_key(AccountIndex::Reference(b"r")), Vec::new()),
         (create_key(AccountIndex::Balances), encode(&5u64)),
     ];

@@ -3,7 +3,7 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{Action, ActionContext, ActionRules};
-use crate::{Account, posting::Movement};
+use crate::{Account, extension::Closed, posting::Movement};
 
 pub(super) struct Close;
 
@@ -25,7 +25,7 @@ impl ActionRules<'_> for Close {
     }
 
     fn apply_to(self, account: &mut Account, _context: &ActionContext) -> bool {
-        account.update_extension(|extension| extension.is_closed = true);
+        account.extensions.set(Some(Closed));
         true
     }
 }

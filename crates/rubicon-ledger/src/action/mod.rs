@@ -12,7 +12,9 @@ use rubicon_types::{Address, ByteReader, DecodeError, Issuer};
 
 pub(crate) use self::transfers::RECIPIENT_BYTES;
 pub use self::transfers::{MAX_TRANSFERS, Recipient};
-use crate::{Account, Issuance, KeySet, SignedPayment, content::check_range, posting::Movement};
+use crate::{
+    Account, Counter, Issuance, KeySet, SignedPayment, content::check_range, posting::Movement,
+};
 
 /// What a payment does. It costs the chain's fee once per transfer, or once for the other actions.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,6 +107,11 @@ trait ActionRules<'a>: Sized {
         0
     }
 
+    /// The counter of a payment that sets `uses_key_sequence`. That counter decides whether the action may use it.
+    fn get_named_counter(&self) -> Counter {
+        Counter::Keys
+    }
+
     /// Changes the extensions of `account`, the sender; the executor applies the postings. Returns
     /// false, and changes nothing, if the action fails.
     fn apply_to(self, account: &mut Account, context: &ActionContext) -> bool;
@@ -123,7 +130,7 @@ impl ActionContext {
         let supply =
             (self.issuer).and_then(|issuer| issuance.compute_supply(issuer.genesis_supply));
         if supply.is_some() {
-            account.update_extension(|extension| extension.issuance = issuance);
+            account.set_issuance(issuance);
         }
         supply.is_some()
     }
@@ -243,6 +250,11 @@ impl EncodedAction<'_> {
     #[inline(always)]
     pub fn declare_cost(self) -> (usize, u64) {
         with_action!(self, action => (action.get_credits().len(), action.declare_extra_work()))
+    }
+
+    #[cold]
+    pub fn get_named_counter(self) -> Counter {
+        with_action!(self, action => action.get_named_counter())
     }
 
     #[cfg_attr(not(feature = "executor"), expect(dead_code))]

@@ -51,7 +51,7 @@ impl ActionRules<'_> for SetForwarding {
     }
 
     fn apply_to(self, account: &mut Account, _context: &ActionContext) -> bool {
-        account.update_extension(|extension| extension.forwarding = self.get_rule());
+        account.extensions.set(self.get_rule());
         true
     }
 }

@@ -29,7 +29,7 @@ impl ActionRules<'_> for SetKeys {
     }
 
     fn apply_to(self, account: &mut Account, _context: &ActionContext) -> bool {
-        account.update_extension(|extension| extension.key_set = Some(self.0.into()));
+        account.extensions.set(Some(self.0));
         true
     }
 }

@@ -2,9 +2,9 @@
 
 use rubicon_engine::{Application, Executor};
 use rubicon_ledger::{
-    Account, AccountSigner, Action, KeySet, Outcome, PaymentContent, Payments, PaymentsApplication,
-    Recipient, SignedPayment, Verdict, decide_payment, decode_payments, encode_payments,
-    verify_payments, verify_payments_with_library,
+    Account, AccountSigner, Action, Counter, KeySet, Outcome, PaymentContent, Payments,
+    PaymentsApplication, Recipient, SignedPayment, Verdict, decide_payment, decode_payments,
+    encode_payments, is_expired_unused, verify_payments, verify_payments_with_library,
 };
 use rubicon_types::{
     AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
@@ -147,7 +147,7 @@ fn signers_issuance_and_key_sets_keep_their_encodings() {
     let bytes = [&[96], integer, integer, &totals, &[1, 1], key].concat();
     let account = Account::from_bytes(&bytes).unwrap();
     assert_eq!(account.issuance().compute_supply(10), Some(13));
-    assert_eq!(account.key_set(), Some(&KeySet::new(1, vec![address])));
+    assert_eq!(account.key_set(), Some(KeySet::new(1, vec![address])));
     assert_eq!(account.to_bytes(), bytes);
 }
 
@@ -213,6 +213,50 @@ fn leaf_supersedes_only_payments_of_its_own_counter() {
     });
     let superseded = Some(Verdict::Superseded);
     assert_eq!(verdicts, [[superseded, None], [None, superseded]]);
+}
+
+#[test]
+fn leaf_and_proof_of_expiry_name_the_counter() {
+    for (used_counter, unused_counter) in [
+        (Counter::Payments, Counter::Keys),
+        (Counter::Keys, Counter::Payments),
+    ] {
+        let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+        chain.set_epoch(3);
+        let [used, unused] = [used_counter, unused_counter].map(|counter| {
+            seal(&PaymentContent {
+                uses_key_sequence: counter == Counter::Keys,
+                ..create_key_change(&mut chain, 0)
+            })
+        });
+        chain.shards[0].pool.push(used.clone());
+        let name = chain.run_tick()[0].get_outcome_leaf(0).sender;
+        assert_eq!(name, used_counter.derive_address(get_address(0)));
+        assert_eq!(
+            SignedPayment::peek_sequence_owner(used.as_bytes()),
+            Some(name)
+        );
+        assert_ne!(name, unused.sequence_owner());
+        assert_eq!(name.shard(63), get_address(0).shard(63));
+
+        let account = chain.get_account(0).unwrap();
+        let is_expired = |payment: &SignedPayment| {
+            is_expired_unused(payment, u64::MAX, account.get_next_sequence(payment))
+        };
+        assert_eq!([&used, &unused].map(is_expired), [false, true]);
+    }
+}
+
+#[test]
+fn truncated_payment_with_a_named_counter_has_no_sequence_owner() {
+    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+    let payment = seal(&create_key_change(&mut chain, 0));
+    for length in 0..payment.as_bytes().len() - size_of::<Signature>() {
+        assert_eq!(
+            SignedPayment::peek_sequence_owner(&payment.as_bytes()[..length]),
+            None
+        );
+    }
 }
 
 #[test]

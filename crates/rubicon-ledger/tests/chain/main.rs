@@ -1,5 +1,6 @@
 //! Tests of the collator core with the payments executor, on an in-memory chain of shards.
 
+mod accounts;
 mod checker;
 mod codecs;
 mod fees;

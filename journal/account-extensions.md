@@ -1,0 +1,38 @@
+# Account extensions and named counters
+
+## Problem
+
+An account was one struct with a flag per optional field, and all eight flags were used. The state stored that struct, and each application
+wrote its own encodings. Flat columns for a billion accounts, and holds, grants and freezes, would each have had to change the other's code.
+
+## The interface
+
+| Option | Verdict |
+|---|---|
+| The executor gets references into the state's columns | Every undone message needs the old value anyway, and readers of a final state need a value that no column holds |
+| The state is generic over the application's typed extensions | Hashing, checkpoints and commit records would call the application for each account |
+| A value of 24 bytes, built from a 16-byte plain part and one pointer to canonical bytes | Chosen. The state can load it from anywhere into registers, and a plain account costs one null test |
+
+A value has an id as well as a tag. With a list of holds in one value, each capture would log the whole list, and the commit record's bound would
+make a capture declare the work of the longest list. Edits name single values, so the bound depends on the action alone.
+
+Entries have fixed-width framing, which is canonical without a further check. Edits use varints, since nothing hashes them but their record.
+A plain account and its changes keep their bytes, so the opening states and chain ids of existing chains stay valid.
+
+## Counters
+
+A key change already had its own counter, behind tests of one flag in six places. They are now exhaustive matches on `Counter`.
+
+| Where a payment names its counter | Verdict |
+|---|---|
+| A new flag and field | Two encodings of the key counter, and a new field in every signer's content |
+| The existing flag, and the action's own fields | Chosen. A capture signs its hold's id anyway, and a plain payment still tests one bit |
+
+A deleted counter needs no tombstone if ids are assigned in order: an id below the account's next one, without a record, reports 2^64 - 1.
+No payment has that number, so such a proof never shows an expiry.
+
+Listing the uses found one bug. After an unsecured payment, admission looked up the new balance under the counter's address, which is
+no account for a named counter. It got 0, and refused the waiting successors.
+
+**Open.** The mempool reserves funds per counter. With many counters per account, their failed payments could pay less than their fees.
+Reserving per account would cost every plain payment a second lookup, unless only accounts with extensions take that path.
