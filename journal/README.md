@@ -122,6 +122,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Allocator](allocator.md) | The cost of fresh pages |
 | [Network](network.md) | The peer transport |
 | [Multicast](multicast.md) | A relay tree or an erasure code |
+| [Relays and sites](relays-and-sites.md) | Groups within sites, even relay load, and fetching from nearby peers |
 
 ## Testing and reviews
 

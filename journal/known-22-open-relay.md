@@ -15,4 +15,7 @@
 | The origin asks one other member, and resends | On an overloaded link a late forward looks like a dropped one, so the resends add load where [it already stops blocks](ranges-6-overloaded-links.md) |
 | The same, once per group in 2 s | It finds such a relay after about 26 s, and avoids it for 30 s. A Byzantine member can deny a delivery, and so exclude honest relays equally often |
 
+Groups within sites change nothing here: a relay still withholds only from its own group, and only in its turn. What stands in the way is that each option above
+either multiplies the messages per batch or lets a Byzantine member exclude honest relays.
+
 **Test.** `multicast_bypasses_a_relay_that_acknowledges_without_forwarding` is expected to fail.

@@ -177,10 +177,6 @@ impl Endpoint {
         }
     }
 
-    pub(crate) fn count_peers(&self) -> usize {
-        self.peers.read().len()
-    }
-
     pub(crate) fn set_send_delays(self: &Arc<Self>, delays: SendDelays) {
         let mut lines = self.delay_lines.write();
         if lines.as_ref().map(|lines| &lines.delays) != Some(&delays) {

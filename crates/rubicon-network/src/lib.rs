@@ -22,6 +22,7 @@ mod incarnations;
 mod link;
 mod multicast;
 mod reassembly;
+mod relay_groups;
 mod relays;
 pub mod simulated;
 mod table;

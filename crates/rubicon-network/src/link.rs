@@ -93,6 +93,11 @@ impl Peer {
         now_us >= MonotonicUs::from_origin(self.unreachable_until_us.load(Ordering::Relaxed))
     }
 
+    /// Whether nothing has arrived since the peer last failed, however long ago that was.
+    pub(crate) fn has_failed(&self) -> bool {
+        self.unreachable_until_us.load(Ordering::Relaxed) > 0
+    }
+
     pub(crate) fn mark_reachable(&self) {
         self.unreachable_until_us.store(0, Ordering::Relaxed);
     }

@@ -1,8 +1,8 @@
 //! Multicast through a two-level relay tree.
 //!
-//! The sorted recipients form about `sqrt(n)` fixed groups, so a process connects to few others.
-//! The origin sends each message to a random one of each group's faster members, and tries the next if
-//! the acknowledgement fails or is late. The origin's signature covers the recipients, a timestamp
+//! The recipients form [fixed groups](crate::relay_groups) within their sites, so a process connects to
+//! few others. The origin sends each message to one of each group's faster members, in rotation, and tries another if
+//! the acknowledgement fails or is late. The origin's signature covers the groups, a timestamp
 //! and the payload: a relay can withhold a message but cannot alter, redirect or replay it.
 //! An *attachment* at the payload's end is not signed, so that its recipient hashes it only once.
 
@@ -14,21 +14,22 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use rubicon_types::{Hash, MAX_JOINED_PROCESSES, NodeId, Signature};
+use rubicon_types::{Hash, NodeId, Signature};
 
 use crate::channel::count_dropped_message;
 use crate::endpoint::Endpoint;
 use crate::frame::{Frame, FrameKind};
 use crate::gate::Rejection;
 use crate::inbox::Responder;
+use crate::relay_groups::{MAX_GROUP_SIZE, form_groups};
 use crate::relays::{GroupLatencies, MAX_CLOCK_DIFFERENCE_US};
 use crate::{Channel, Lane, Routing};
 
-const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/1";
-const MAX_DIRECT_RECIPIENTS: usize = 12;
+const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/2";
+/// Origins that send within one such interval choose different relays. It divides a tick.
+const ROTATION_INTERVAL_US: u64 = 100_000;
 /// The acknowledgement timeout, in addition to the observed latency and the transmission time.
 const BASE_ACK_TIMEOUT_US: u64 = 60_000;
-const MAX_ACK_LATENCY_US: u64 = 500_000;
 /// The uplink rate assumed when estimating transmission time: 50 MB/s.
 const UPLINK_BYTES_PER_US: u64 = 50;
 /// The rate at which a relay encrypts and writes copies, whose cost it charges to the origin.
@@ -40,7 +41,8 @@ struct Envelope {
     epoch: u32,
     /// Strictly increasing per origin, so it also identifies the message.
     timestamp_us: u64,
-    recipients: Vec<NodeId>,
+    /// The recipients. They are listed by group, because processes may disagree about sites.
+    groups: Vec<Vec<NodeId>>,
     /// The length of the payload's unsigned end.
     attachment_length: u32,
 }
@@ -53,8 +55,8 @@ impl Envelope {
         rubicon_types::encode(&(chain_id, channel, self, Hash::of(signed)))
     }
 
-    fn list_groups(&self) -> impl Iterator<Item = &[NodeId]> {
-        self.recipients.chunks(self.recipients.len().isqrt() + 1)
+    fn find_group(&self, member: NodeId) -> Option<&[NodeId]> {
+        (self.groups.iter().map(Vec::as_slice)).find(|group| group.contains(&member))
     }
 }
 
@@ -71,35 +73,39 @@ pub(crate) fn send_multicast(
     if recipients.remove(&endpoint.identity.local_id) {
         endpoint.send_frame(endpoint.identity.local_id, message.clone());
     }
-    if recipients.len() <= MAX_DIRECT_RECIPIENTS
-        || channel.get_policy().routing == Routing::Direct
-        || message.is_oversized()
-    {
+    let (recipients, origin) = (Vec::from_iter(recipients), endpoint.identity.local_id);
+    let topology = endpoint.topology.borrow().clone();
+    let is_relayed = channel.get_policy().routing == Routing::Relayed && !message.is_oversized();
+    let groups = form_groups(&recipients, origin, |node| topology.get_site(node));
+    let Some(groups) = groups.filter(|_| is_relayed) else {
         for recipient in recipients {
             endpoint.send_frame(recipient, message.clone());
         }
         return;
-    }
-    let (envelope, frame) = sign_message(
-        endpoint,
-        recipients.into_iter().collect(),
-        message,
-        attachment_length as u32,
-    );
-    let total_bytes = frame.get_encoded_length() * envelope.list_groups().count();
+    };
+    let (envelope, frame) = sign_message(endpoint, groups, message, attachment_length as u32);
+    let total_bytes = frame.get_encoded_length() * envelope.groups.len();
     let transmission_us = total_bytes as u64 / UPLINK_BYTES_PER_US;
+    let turn = compute_turn(&envelope);
     let task_endpoint = Arc::clone(endpoint);
     endpoint.runtime.spawn("network_multicast", async move {
-        let groups = envelope.list_groups();
-        let sends =
-            groups.map(|group| send_to_group(&task_endpoint, group, &frame, transmission_us));
+        let sends = (envelope.groups.iter())
+            .map(|group| send_to_group(&task_endpoint, group, &frame, turn, transmission_us));
         futures::future::join_all(sends).await;
     });
 }
 
+/// Selects a relay among equal ones. All owners send at the same points of a tick, and their ids
+/// are consecutive, so each member of a group then relays for the same number of them.
+fn compute_turn(envelope: &Envelope) -> usize {
+    let interval = envelope.timestamp_us / ROTATION_INTERVAL_US;
+    let [low, high, ..] = Hash::of_value("rubicon/relay-turn", &interval).0;
+    usize::from(u16::from_le_bytes([low, high])) + envelope.origin.index()
+}
+
 fn sign_message(
     endpoint: &Endpoint,
-    recipients: Vec<NodeId>,
+    groups: Vec<Vec<NodeId>>,
     message: Frame,
     attachment_length: u32,
 ) -> (Envelope, Frame) {
@@ -108,7 +114,7 @@ fn sign_message(
         origin: identity.local_id,
         epoch: message.epoch,
         timestamp_us: endpoint.multicast.take_timestamp(endpoint.runtime.now_us()),
-        recipients,
+        groups,
         attachment_length,
     };
     let content =
@@ -128,6 +134,7 @@ async fn send_to_group(
     endpoint: &Arc<Endpoint>,
     group: &[NodeId],
     frame: &Frame,
+    turn: usize,
     transmission_us: u64,
 ) {
     let (runtime, lane) = (&endpoint.runtime, frame.channel.get_lane());
@@ -135,13 +142,22 @@ async fn send_to_group(
     let latencies = endpoint
         .multicast
         .get_latencies(group, runtime.monotonic_us());
-    let latency_us = latencies.median_us.min(MAX_ACK_LATENCY_US);
-    for relay in rank_relays(endpoint, group, lane, &latencies) {
+    // Connecting ahead of need lets a new or recovered member become a relay.
+    if let Some(peer) = endpoint.get_peer(group[turn % group.len()]) {
+        peer.get_link(lane).connect(endpoint);
+    }
+    let (mut untried, mut has_tried_failed_peer) = (group.to_vec(), false);
+    while let Some((relay, state)) = choose_relay(endpoint, &untried, lane, &latencies, turn) {
+        // A lost site would otherwise get a queued copy from every member when it returns.
+        if state == RelayState::Failed && std::mem::replace(&mut has_tried_failed_peer, true) {
+            return;
+        }
+        untried.retain(|member| *member != relay);
         let sent_at_us = runtime.monotonic_us();
         let ack = endpoint.send_request(relay, frame.clone());
         attempts.push(ack.map(move |result| (result.is_ok(), relay, sent_at_us)));
-        let timeout_us =
-            (BASE_ACK_TIMEOUT_US + 2 * latency_us + transmission_us) * attempts.len() as u64;
+        let timeout_us = (BASE_ACK_TIMEOUT_US + latencies.get_allowance_us() + transmission_us)
+            * attempts.len() as u64;
         let outcome = runtime
             .timeout(Duration::from_micros(timeout_us), attempts.next())
             .await;
@@ -151,39 +167,45 @@ async fn send_to_group(
             Some((true, relay, sent_at_us)) => {
                 return endpoint
                     .multicast
-                    .record_latency(relay, now_us - sent_at_us, now_us);
+                    .record_latency(relay, now_us - sent_at_us, true, now_us);
             }
             Some((false, ..)) => {}
-            None => endpoint.multicast.record_latency(relay, timeout_us, now_us),
+            None => endpoint
+                .multicast
+                .record_latency(relay, timeout_us, false, now_us),
         }
         metrics::counter!("rubicon_network_relay_failures_total").increment(1);
     }
 }
 
-/// Orders `group` from the best relay to the worst, starting at a random member.
-fn rank_relays(
-    endpoint: &Arc<Endpoint>,
-    group: &[NodeId],
+/// How suitable a peer is as a relay, from the best to the worst.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum RelayState {
+    Fast,
+    Slow,
+    Unconnected,
+    Failed,
+}
+
+/// Chooses one of the most suitable `candidates`, each of which is equally likely.
+fn choose_relay(
+    endpoint: &Endpoint,
+    candidates: &[NodeId],
     lane: Lane,
     latencies: &GroupLatencies,
-) -> Vec<NodeId> {
-    let now_us = endpoint.runtime.monotonic_us();
-    let mut relays = group.to_vec();
-    relays.rotate_left(endpoint.runtime.random_u64() as usize % group.len());
-    // Connecting ahead of need lets a new or recovered member become a relay.
-    if let Some(peer) = endpoint.get_peer(relays[0]) {
-        peer.get_link(lane).connect(endpoint);
-    }
-    relays.sort_by_cached_key(|relay| {
-        endpoint.get_peer(*relay).map(|peer| {
-            (
-                !peer.is_reachable(now_us),
-                !peer.get_link(lane).is_connected(),
-                latencies.is_slow(*relay),
-            )
-        })
-    });
-    relays
+    turn: usize,
+) -> Option<(NodeId, RelayState)> {
+    let get_state = |relay: NodeId| match endpoint.get_peer(relay) {
+        None => RelayState::Failed,
+        Some(peer) if peer.has_failed() => RelayState::Failed,
+        Some(peer) if !peer.get_link(lane).is_connected() => RelayState::Unconnected,
+        Some(_) if latencies.is_slow(relay) => RelayState::Slow,
+        Some(_) => RelayState::Fast,
+    };
+    let mut relays = Vec::from_iter(candidates.iter().map(|relay| (*relay, get_state(*relay))));
+    let best_state = relays.iter().map(|(_, state)| *state).min()?;
+    relays.retain(|(_, state)| *state == best_state);
+    Some(relays[turn % relays.len()])
 }
 
 /// Verifies and delivers a [`FrameKind::Relay`] or [`FrameKind::Forward`] frame. An error is the
@@ -227,9 +249,7 @@ pub(crate) fn handle_frame(
 /// Sends a verified [`FrameKind::Relay`] frame to the other members of the local process's group.
 fn forward_frame(endpoint: &Arc<Endpoint>, envelope: &Envelope, frame: &Frame) {
     let (local_id, now_us) = (endpoint.identity.local_id, endpoint.runtime.monotonic_us());
-    let group = envelope
-        .list_groups()
-        .find(|group| group.contains(&local_id));
+    let group = envelope.find_group(local_id);
     let cost_us = (frame.payload.len() / FORWARDED_BYTES_PER_US) as u64;
     for member in group.into_iter().flatten().filter(|id| **id != local_id) {
         endpoint
@@ -253,10 +273,9 @@ fn verify_frame(
     let is_forwarded = frame.kind == FrameKind::Forward;
     let is_well_formed = channel.get_policy().routing == Routing::Relayed
         && is_forwarded == (sender != origin)
-        && envelope.recipients.is_sorted_by(|left, right| left < right)
-        // The origin may know of processes that have just joined.
-        && envelope.recipients.len() <= endpoint.count_peers() + MAX_JOINED_PROCESSES
-        && envelope.recipients.contains(&endpoint.identity.local_id);
+        && (envelope.find_group(endpoint.identity.local_id)).is_some_and(|group| {
+            group.len() <= MAX_GROUP_SIZE && group.is_sorted_by(|left, right| left < right)
+        });
     let peer = endpoint.get_peer(origin).filter(|_| is_well_formed);
     let public_key = peer.ok_or(Rejection::InvalidMulticast)?.address.public_key;
 
@@ -307,7 +326,7 @@ mod tests {
             let fabric = Fabric::new(3);
             let [origin, recipient] = [0, 2].map(|id| fabric.start_node(&runtime, NodeId(id)));
             let message = Frame::new(FrameKind::Message, CHANNEL, "hash:batch".into());
-            let (_, frame) = sign_message(&origin.endpoint, vec![NodeId(2)], message, 5);
+            let (_, frame) = sign_message(&origin.endpoint, vec![vec![NodeId(2)]], message, 5);
             let body = [frame.prefix, frame.payload].concat();
             let is_accepted = |body: Vec<u8>| {
                 let frame = Frame::new(FrameKind::Forward, CHANNEL, body.into());
@@ -325,6 +344,31 @@ mod tests {
     }
 
     #[test]
+    fn origin_cannot_make_a_relay_send_repeated_or_unlimited_copies() {
+        simulate(1, |context| async move {
+            let runtime = SimulatedProcess::start(&context).runtime();
+            let fabric = Fabric::new(100);
+            let [origin, relay] = [0, 1].map(|id| fabric.start_node(&runtime, NodeId(id)));
+            let max_id = MAX_GROUP_SIZE as u16;
+            for (group, is_accepted) in [
+                (Vec::from_iter(1..=max_id), true),
+                (Vec::from_iter(1..=max_id + 1), false),
+                (vec![1, 2, 2], false),
+            ] {
+                let message = Frame::new(FrameKind::Message, CHANNEL, "batch".into());
+                let groups = vec![group.into_iter().map(NodeId).collect()];
+                let (_, frame) = sign_message(&origin.endpoint, groups, message, 0);
+                let body = [frame.prefix, frame.payload].concat();
+                let frame = Frame::new(FrameKind::Relay, CHANNEL, body.into());
+                assert_eq!(
+                    verify_frame(&relay.endpoint, NodeId(0), &frame).is_ok(),
+                    is_accepted
+                );
+            }
+        });
+    }
+
+    #[test]
     fn relay_cannot_alter_redirect_or_replay() {
         simulate(1, |context| async move {
             let runtime = SimulatedProcess::start(&context).runtime();
@@ -335,8 +379,12 @@ mod tests {
                 (recipient.register(CHANNEL), outsider.register(CHANNEL));
             let create_body = || {
                 let message = Frame::new(FrameKind::Message, CHANNEL, Bytes::from_static(b"batch"));
-                let (_, frame) =
-                    sign_message(&origin.endpoint, vec![NodeId(1), NodeId(2)], message, 0);
+                let (_, frame) = sign_message(
+                    &origin.endpoint,
+                    vec![vec![NodeId(1), NodeId(2)]],
+                    message,
+                    0,
+                );
                 [frame.prefix, frame.payload].concat()
             };
             let forward = |target: &crate::Network, body: &[u8]| {

@@ -10,6 +10,8 @@ pub(crate) const MAX_CLOCK_DIFFERENCE_US: u64 = 30_000_000;
 pub(crate) const MAX_REMEMBERED_PER_ORIGIN: usize = 256;
 /// Relays within this much of a group's median latency share the load.
 const LATENCY_TOLERANCE_US: u64 = 20_000;
+/// Longer latencies do not extend the wait for an acknowledgement.
+const MAX_ACK_LATENCY_US: u64 = 500_000;
 /// A relay that was not chosen for this long is measured again.
 const SAMPLE_LIFETIME_US: u64 = 30_000_000;
 
@@ -25,6 +27,8 @@ pub(crate) struct MulticastState {
 #[derive(Clone, Copy)]
 struct Latency {
     average_us: u64,
+    /// The least of all samples, which is about the round trip. It does not expire.
+    min_us: u64,
     expires_at_us: MonotonicUs,
 }
 
@@ -32,10 +36,19 @@ struct Latency {
 pub(crate) struct GroupLatencies {
     averages_us: BTreeMap<NodeId, u64>,
     /// Of the measured members; 0 if there is none.
-    pub(crate) median_us: u64,
+    median_us: u64,
+    /// The least latency that any member has had; 0 if there is none.
+    min_us: u64,
 }
 
 impl GroupLatencies {
+    /// How long an acknowledgement may take: the round trip, plus twice the usual delay beyond it.
+    pub(crate) fn get_allowance_us(&self) -> u64 {
+        let [min_us, median_us] =
+            [self.min_us, self.median_us].map(|us| us.min(MAX_ACK_LATENCY_US));
+        min_us + 2 * median_us.saturating_sub(min_us)
+    }
+
     /// Whether `relay` is measurably slower than most of its group.
     pub(crate) fn is_slow(&self, relay: NodeId) -> bool {
         (self.averages_us.get(&relay))
@@ -79,8 +92,22 @@ impl MulticastState {
     }
 
     /// Records that `relay` acknowledged after `latency_us`, or had not by then.
-    pub(crate) fn record_latency(&self, relay: NodeId, latency_us: u64, now_us: MonotonicUs) {
+    pub(crate) fn record_latency(
+        &self,
+        relay: NodeId,
+        latency_us: u64,
+        is_acknowledged: bool,
+        now_us: MonotonicUs,
+    ) {
         let mut latencies = self.latencies.lock();
+        let min_us = (latencies
+            .get(&relay)
+            .map_or(u64::MAX, |latency| latency.min_us))
+        .min(if is_acknowledged {
+            latency_us
+        } else {
+            u64::MAX
+        });
         let previous = latencies
             .get(&relay)
             .filter(|latency| now_us < latency.expires_at_us);
@@ -92,6 +119,7 @@ impl MulticastState {
             relay,
             Latency {
                 average_us,
+                min_us,
                 expires_at_us,
             },
         );
@@ -112,7 +140,9 @@ impl MulticastState {
             .get(sorted_us.len().saturating_sub(1) / 2)
             .copied()
             .unwrap_or(0);
+        let minimums_us = (group.iter()).filter_map(|relay| Some(latencies.get(relay)?.min_us));
         GroupLatencies {
+            min_us: minimums_us.filter(|us| *us < u64::MAX).min().unwrap_or(0),
             averages_us,
             median_us,
         }

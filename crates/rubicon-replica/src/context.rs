@@ -179,6 +179,8 @@ impl ShardContext {
     pub async fn wait_if_next(&self, height: u64, timeout: Duration) -> bool {
         match height.saturating_sub(self.final_height()) {
             0 => true,
+            // Replicas that return together would otherwise wait for each other.
+            _ if self.read_master_entry(|entry| entry.header.height) > height => false,
             1 | 2 => (self
                 .process
                 .runtime

@@ -32,7 +32,8 @@ impl ShardPeers {
             .collect();
         let mut verifiers = topology.list_verifiers(shard);
         // Rendezvous order by validator: a process asks the same few validators for every source
-        // shard, which keeps its connections and requests few. Its own validator comes first.
+        // shard, which keeps its connections and requests few. Its own validator comes first,
+        // and then a few of its own site: not all, since a site that has been cut off is behind as a whole.
         let get_member_key =
             |node| (topology.get_placements().get(&node)).map(|placement| placement.member_key);
         verifiers.sort_by_cached_key(|&(node, index)| {
@@ -42,6 +43,13 @@ impl ShardPeers {
             )
         });
         let is_peer = |node: &NodeId| *node != local_id;
+        let is_nearby = |node| topology.get_site(node) == topology.get_site(local_id);
+        let nearby = Vec::from_iter(
+            (verifiers.iter().map(|(node, _)| *node))
+                .filter(|node| is_peer(node) && is_nearby(*node))
+                .take(BLOCK_PROVIDER_COUNT),
+        );
+        verifiers.sort_by_key(|(node, _)| !nearby.contains(node));
         let replicas = Vec::from_iter(
             (verifiers.iter().chain(&collators).map(|(node, _)| *node)).filter(is_peer),
         );
@@ -58,9 +66,13 @@ impl ShardPeers {
                 .chain(previous_holders.filter(is_peer)),
         );
         let other_verifiers = verifiers.iter().filter(|(node, _)| is_peer(node));
-        let spread_count = other_verifiers.take(BLOCK_PROVIDER_COUNT).count();
         let mut block_providers = providers.clone();
-        block_providers[..spread_count].rotate_left(shard.index() % spread_count.max(1));
+        let (nearby, others) =
+            block_providers[..other_verifiers.count()].split_at_mut(nearby.len());
+        for providers in [nearby, others] {
+            let spread_count = providers.len().min(BLOCK_PROVIDER_COUNT);
+            providers[..spread_count].rotate_left(shard.index() % spread_count.max(1));
+        }
         Self {
             block_providers,
             collators,

@@ -135,7 +135,10 @@ impl Peers {
     ) -> ReplicaSet {
         let local_id = self.network.local_id();
         voters.sort_by_cached_key(|voter| {
-            Hash::of_value("rubicon/history-provider", &(local_id, voter))
+            (
+                topology.get_site(*voter) != topology.get_site(local_id),
+                Hash::of_value("rubicon/history-provider", &(local_id, voter)),
+            )
         });
         let mut nodes = [&collators[..], &voters, &others].concat();
         let first_config = self

@@ -1,8 +1,14 @@
 //! Chains whose processes are in several sites.
 
-use rubicon_simulation::{ChainParameters, run_scenario};
+use std::sync::Arc;
 
-use crate::create_tiny_parameters;
+use parking_lot::Mutex;
+use rubicon_network::Channel;
+use rubicon_network::simulated::DeliveryKind;
+use rubicon_simulation::{ChainParameters, Fault, run_scenario};
+use rubicon_types::NodeId;
+
+use crate::{SOURCE, create_hot_traffic, create_tiny_parameters, warm_up};
 
 fn create_world_parameters(validator_count: u16) -> ChainParameters {
     ChainParameters {
@@ -26,5 +32,71 @@ fn every_shard_makes_blocks_while_a_site_is_cut_off() {
             assert_eq!(get_lost_height(), lost_height);
         };
         futures::join!(cluster.cut_off_site(0, 23_000), check_progress);
+    });
+}
+
+#[test]
+fn restarted_verifier_and_collators_fetch_from_their_own_site() {
+    run_scenario(1, create_world_parameters(15), async |cluster| {
+        warm_up(cluster, create_hot_traffic(cluster, &[SOURCE], 1)).await;
+        let responses = Arc::new(Mutex::new(Vec::<(NodeId, NodeId, usize)>::new()));
+        let recorded = responses.clone();
+        cluster.set_filter(move |delivery| {
+            if (delivery.kind, delivery.channel) == (DeliveryKind::Response, Channel::ShardData) {
+                (recorded.lock()).push((
+                    delivery.origin,
+                    delivery.recipient,
+                    delivery.payload.len(),
+                ));
+            }
+            Some(delivery.payload)
+        });
+        let verifier = cluster.chain.list_verifiers(SOURCE)[3];
+        cluster.inject_fault(&[verifier], Fault::Kill, 10_000).await;
+        let is_ready = || {
+            cluster
+                .get_node(verifier)
+                .is_some_and(|node| node.is_ready())
+        };
+        cluster
+            .wait_until("the verifier is ready", 20_000, is_ready)
+            .await;
+        for node in [verifier, cluster.get_owner(SOURCE)] {
+            let mut byte_counts = [0, 0];
+            for (origin, _, byte_count) in responses
+                .lock()
+                .iter()
+                .filter(|response| response.1 == node)
+            {
+                let is_remote = cluster.chain.get_site(*origin) != cluster.chain.get_site(node);
+                byte_counts[usize::from(is_remote)] += byte_count;
+            }
+            let [local_count, remote_count] = byte_counts;
+            assert!(
+                local_count > 9 * remote_count,
+                "node {node}: {byte_counts:?}"
+            );
+        }
+    });
+}
+
+#[test]
+fn verifiers_of_a_returning_site_do_not_wait_for_each_other() {
+    let parameters = ChainParameters {
+        shard_count: 1,
+        ..create_world_parameters(30)
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, create_hot_traffic(cluster, &[SOURCE], 1)).await;
+        cluster.cut_off_site(3, 10_000).await;
+        let height = cluster.get_height(SOURCE);
+        let is_caught_up = || {
+            cluster.chain.list_site_nodes(3).into_iter().all(|node| {
+                let status = cluster.get_replica(node, SOURCE).unwrap().watch_status();
+                status.borrow().final_height >= height
+            })
+        };
+        // Each of the five other verifiers of the site could hold a request for 400 ms.
+        (cluster.wait_until("the site has caught up", 2_000, is_caught_up)).await;
     });
 }

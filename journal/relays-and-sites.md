@@ -1,0 +1,66 @@
+# Relays and sites
+
+## Problem
+
+The [relay tree](multicast.md) grouped recipients by id, so in five regions nearly every copy crossed between two of them. On 150 real machines the busiest
+validator sent two to three times the median, so its link would bind first.
+
+The uneven load had two causes. The origin rotated a group by a random offset and took the first suitable member, so the successor of each slow or dead member
+inherited its whole share. And in a group that spans regions, every distant member counts as slow.
+
+## Options
+
+| Choice | Verdict |
+|---|---|
+| One group per site | Fewest crossings, but in two sites a relay sends 74 copies of each batch |
+| Three groups per site | With 30 validators per site, the owner sends 15 copies instead of 12 |
+| **Groups of about √n, and at most three in another site** | Chosen: two groups of 15, and 10 copies |
+| Each relay derives its group from its own topology | Labels differ during a rolling edit, and members would be left out. The signed envelope lists the groups |
+| A relay at random among the suitable members | Even only over many ticks. Not built |
+| **In turn, by the origin's id and a hash of the time** | Chosen. Owners send at the same points of a tick and have consecutive ids |
+
+## The tree alone
+
+`cargo test -p rubicon-network --test sites -- --nocapture`: 30 owners each send 20 KB per tick for 16 ticks, with the round trips of `workloads/world.toml`.
+
+| Recipients | Copies into each site: before | After | Busiest against the median: before | After |
+|---|---|---|---|---|
+| 150 in 5 sites | 32 to 35 | 2.0 | 1.84 | 1.03 |
+| 40 in 5 sites | 9 | 1.0 | 2.30 | 1.05 |
+| 150 in 2 sites | 80 | 3.1 | 1.53 | 1.30 |
+| 10 in 2 sites | 5 | 1.0 | 1.00 | 1.00 |
+| 150 in one site, 10 dead and 10 slow | | | 3.51 | 1.32 |
+| 150 in 5 sites, just after one is lost | 27 to 34 | 2.0; 4.1 into the lost one | 2.72 | 1.03 |
+
+The row for one site shows the choice of relay alone, since its groups hardly changed. The copies include envelopes and acknowledgements.
+
+With groups inside sites, a lost site fails *whole* groups. Trying every member would queue 15 copies per group, and deliver the last seconds' worth when the site returns.
+So only one member that is known to have failed is tried. Giving up after a fixed number of attempts [loses messages](multicast.md#wrong-guesses).
+
+The timeout was 60 ms plus twice the median latency, which is 580 ms for a group at 260 ms. Only the delay beyond the round trip is now doubled, which gives 320 ms.
+That is calculated. With 49 of 150 recipients silent in one site, p99 stayed at 0.21 s.
+
+## The whole chain
+
+The simulation, once each: five shards in the five regions, 500 payments/s with up to 20 recipients, 12 s.
+
+| Validators | Between sites: before | After | A validator sends, before: median; second busiest; busiest | After |
+|---|---|---|---|---|
+| 40 | 109 of 129 MB | 19 of 128 MB | 2.2; 7.4; 9.3 MB | 2.6; 3.6; 9.5 MB |
+| 150 | 440 of 527 MB | 35 of 517 MB | 2.9; 8.0; 9.6 MB | 3.1; 4.9; 8.4 MB |
+
+At this low load the busiest still exceeds 1.5 times the median. Its excess, about 0.5 MB/s, is not relay traffic, which the test above shows to be even.
+It is probably the master leader's, which does not grow with the load; that was not confirmed.
+
+## Fetching from the own site
+
+A replica asks up to eight verifiers of its own site first. In the runs above, 56% to 58% of the slices' bytes had crossed sites, and now none does.
+
+| A site of eight validators returns after 15 s | Caught up after | Fetched from other sites |
+|---|---|---|
+| Providers in a random order | 0.7 s | 22 of 32 MB |
+| The own site first | 3.4 s | 27 of 29 MB |
+| **And no waiting in a replica that is behind** | 1.9 s | 13 of 32 MB |
+
+**Wrong guess:** a peer that lacks a block says so within a round trip. It holds the request for 400 ms if that block is its next one, and in a returning site every peer
+has the same next block. A replica now answers at once if it knows of a later final block. The site still takes longer than with distant providers only; the cause of the rest was not found.
