@@ -30,12 +30,15 @@ inherited its whole share. And in a group that spans regions, every distant memb
 | 150 in 2 sites | 80 | 3.1 | 1.53 | 1.30 |
 | 10 in 2 sites | 5 | 1.0 | 1.00 | 1.00 |
 | 150 in one site, 10 dead and 10 slow | | | 3.51 | 1.32 |
-| 150 in 5 sites, just after one is lost | 27 to 34 | 2.0; 4.1 into the lost one | 2.72 | 1.03 |
+| 150 in 5 sites, just after one is lost | 27 to 34 | 2.0; 4.3 into the lost one | 2.72 | 1.03 |
 
 The row for one site shows the choice of relay alone, since its groups hardly changed. The copies include envelopes and acknowledgements.
 
 With groups inside sites, a lost site fails *whole* groups. Trying every member would queue 15 copies per group, and deliver the last seconds' worth when the site returns.
 So only one member that is known to have failed is tried. Giving up after a fixed number of attempts [loses messages](multicast.md#wrong-guesses).
+
+The timeouts of an outage first stayed in the relays' latencies, so that the busiest sent 1.63 times the median for 30 s after a return. A failure now clears them (1.00).
+During the return itself, the first members to reconnect send 2.6 times the median.
 
 The timeout was 60 ms plus twice the median latency, which is 580 ms for a group at 260 ms. Only the delay beyond the round trip is now doubled, which gives 320 ms.
 That is calculated. With 49 of 150 recipients silent in one site, p99 stayed at 0.21 s.

@@ -139,9 +139,13 @@ async fn send_to_group(
 ) {
     let (runtime, lane) = (&endpoint.runtime, frame.channel.get_lane());
     let mut attempts = FuturesUnordered::new();
-    let latencies = endpoint
-        .multicast
-        .get_latencies(group, runtime.monotonic_us());
+    // The timeouts of an outage say nothing about a relay that has returned.
+    for member in group {
+        if (endpoint.get_peer(*member)).is_some_and(|peer| peer.has_failed()) {
+            endpoint.multicast.expire_latency(*member);
+        }
+    }
+    let latencies = (endpoint.multicast).get_latencies(group, runtime.monotonic_us());
     // Connecting ahead of need lets a new or recovered member become a relay.
     if let Some(peer) = endpoint.get_peer(group[turn % group.len()]) {
         peer.get_link(lane).connect(endpoint);
@@ -155,7 +159,9 @@ async fn send_to_group(
         untried.retain(|member| *member != relay);
         let sent_at_us = runtime.monotonic_us();
         let ack = endpoint.send_request(relay, frame.clone());
-        attempts.push(ack.map(move |result| (result.is_ok(), relay, sent_at_us)));
+        // The latency of any other attempt includes a dial or an outage.
+        let measured_relay = (state <= RelayState::Slow).then_some(relay);
+        attempts.push(ack.map(move |result| (result.is_ok(), measured_relay, sent_at_us)));
         let timeout_us = (BASE_ACK_TIMEOUT_US + latencies.get_allowance_us() + transmission_us)
             * attempts.len() as u64;
         let outcome = runtime
@@ -163,16 +169,16 @@ async fn send_to_group(
             .await;
 
         let now_us = runtime.monotonic_us();
-        match outcome.flatten() {
-            Some((true, relay, sent_at_us)) => {
-                return endpoint
-                    .multicast
-                    .record_latency(relay, now_us - sent_at_us, true, now_us);
-            }
-            Some((false, ..)) => {}
-            None => endpoint
-                .multicast
-                .record_latency(relay, timeout_us, false, now_us),
+        let (is_acknowledged, measured_relay, latency_us) = match outcome.flatten() {
+            Some((true, relay, sent_at_us)) => (true, relay, now_us - sent_at_us),
+            Some((false, ..)) => (false, None, 0),
+            None => (false, measured_relay, timeout_us),
+        };
+        if let Some(relay) = measured_relay {
+            (endpoint.multicast).record_latency(relay, latency_us, is_acknowledged, now_us);
+        }
+        if is_acknowledged {
+            return;
         }
         metrics::counter!("rubicon_network_relay_failures_total").increment(1);
     }

@@ -125,6 +125,13 @@ impl MulticastState {
         );
     }
 
+    /// Makes `relay` count as unmeasured.
+    pub(crate) fn expire_latency(&self, relay: NodeId) {
+        if let Some(latency) = self.latencies.lock().get_mut(&relay) {
+            latency.expires_at_us = MonotonicUs::ZERO;
+        }
+    }
+
     pub(crate) fn get_latencies(&self, group: &[NodeId], now_us: MonotonicUs) -> GroupLatencies {
         let latencies = self.latencies.lock();
         let get_average = |relay: &NodeId| {
