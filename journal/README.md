@@ -50,6 +50,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Shard certificates](shard-certificates.md) | Ed25519 lists or BLS aggregates |
 | [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
+| [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |

@@ -25,8 +25,8 @@ use crate::{
     witness,
 };
 
-/// Runs one epoch at a time. Nothing of an epoch reaches the next but the committed chain, the timeouts'
-/// slack and the [`ReplicaLink`], so a late event of the old engine cannot be signed in the new epoch.
+/// Runs one epoch at a time. Nothing of an epoch reaches the next but the committed chain, the measured
+/// round trip and the [`ReplicaLink`], so a late event of the old engine cannot be signed in the new epoch.
 pub(crate) struct EpochRunner {
     pub driver: Driver,
     /// `None` in a process that never runs consensus.
@@ -127,7 +127,7 @@ impl EpochRunner {
                 clock_record: self.clock_record,
                 ..Self::new(self.committed, self.driver.replicas, self.validator)
             };
-            self.driver.machine.inherit_slack(previous_machine);
+            self.driver.machine.inherit_round_trip(previous_machine);
             self.commit_last_blocks(&Vec::from_iter(
                 journal.iter().flat_map(|journal| journal.list_blocks()),
             ));

@@ -50,7 +50,7 @@ pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};
 pub use forwarders::ForwarderTable;
 pub use handover::{EpochEnd, Handover};
 pub use live_time::LiveClock;
-pub use mempool::{Mempool, PROPOSAL_DEADLINE_MS};
+pub use mempool::{MAX_BLOCK_GAP_MS, Mempool, PROPOSAL_DEADLINE_MS};
 pub use outages::{MAX_ANCESTOR_TIMES, MAX_OUTAGES, Outages};
 pub use owner_event::OwnerEvent;
 pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};

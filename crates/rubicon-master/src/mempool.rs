@@ -21,6 +21,8 @@ pub const PROPOSAL_DEADLINE_MS: u64 = 150;
 /// How long it waits at most, when most shards are late. A shard block may name the height of this
 /// proposal as its `master_ref`, and is then stored only after it, so the limit prevents a deadlock.
 const MAX_PROPOSAL_DEADLINE_MS: u64 = 650;
+/// The longest time from a block to the proposal of its child. Validators' timeouts rely on it.
+pub const MAX_BLOCK_GAP_MS: u64 = TICK_MS + PROPOSAL_DEADLINE_MS;
 /// Once three quarters of the awaited shards are in, it waits for the rest twice as long as their
 /// arrivals were spread, within these bounds.
 const MIN_STRAGGLER_TIMEOUT_MS: u64 = 20;
@@ -180,6 +182,24 @@ impl Mempool {
         self.tick_votes.list_voted_shards(validator, blocks)
     }
 
+    /// The validators whose tick votes lack most of their blocks in `block`. Empty for a block of
+    /// stragglers, so that a late validator counts once per tick.
+    pub fn list_late_voters(&self, config: &BaseConfig, block: &MasterBlock) -> Vec<u16> {
+        let blocks: BlockHashes = (block.headers.iter())
+            .map(|entry| (entry.header.shard, entry.header.hash()))
+            .collect();
+        let is_late = |&validator: &u16| {
+            let is_member =
+                |shard: &&ShardId| config.shards[shard.index()].committee.contains(&validator);
+            2 * blocks.len() > config.shards.len()
+                && 2 * self.list_voted_shards(validator, &blocks).len()
+                    < blocks.keys().filter(is_member).count()
+        };
+        (0..config.validators.len() as u16)
+            .filter(is_late)
+            .collect()
+    }
+
     /// Whether `readiness` is newer than its collator's held statement, and so is worth verifying.
     /// No certificate counts as new twice.
     pub fn needs_readiness(&self, readiness: &Readiness) -> bool {
@@ -239,12 +259,17 @@ impl Mempool {
     }
 
     /// The time at which to propose the child of `parent`; at or before `now_ms` means now.
-    /// Ask again after each insertion and when that time comes.
-    pub fn get_proposal_time_ms(&self, parent: &MasterState, now_ms: u64) -> u64 {
-        let latest_ms = now_ms.max(parent.time_ms);
-        let mut tick_ms = latest_ms - latest_ms % TICK_MS;
+    /// Ask again after each insertion and when that time comes. `parent_time_ms` is the parent's time,
+    /// or its arrival if that was earlier: a leader must not delay its successor by dating a block ahead.
+    pub fn get_proposal_time_ms(
+        &self,
+        parent: &MasterState,
+        parent_time_ms: u64,
+        now_ms: u64,
+    ) -> u64 {
+        let mut tick_ms = now_ms - now_ms % TICK_MS;
         // The wait for a tick's first block can outlast that tick.
-        if !has_block_of_tick(parent, tick_ms.saturating_sub(TICK_MS)) {
+        if !has_block_of_tick(parent, parent_time_ms, tick_ms.saturating_sub(TICK_MS)) {
             tick_ms = tick_ms.saturating_sub(TICK_MS);
         }
         let (mut has_headers, mut arrivals_ms) = (false, Vec::new());
@@ -269,13 +294,16 @@ impl Mempool {
         if 4 * backlogged_count > arrivals_ms.len() + awaited_count + backlogged_count {
             awaited_count += std::mem::take(&mut backlogged_count);
         }
-        let scheduled_ms = match (has_headers, !has_block_of_tick(parent, tick_ms)) {
+        let scheduled_ms = match (
+            has_headers,
+            !has_block_of_tick(parent, parent_time_ms, tick_ms),
+        ) {
             // Many blocks of an earlier tick must not also wait for this tick's.
             _ if 4 * overdue_count > self.shards.len() => tick_ms,
             (true, true) if awaited_count == 0 => tick_ms,
             (true, false) if awaited_count + backlogged_count == 0 => tick_ms,
-            (_, true) => compute_deadline_ms(tick_ms, parent.time_ms, awaited_count, arrivals_ms),
-            (true, false) => parent.time_ms + FOLLOW_UP_INTERVAL_MS,
+            (_, true) => compute_deadline_ms(tick_ms, awaited_count, arrivals_ms),
+            (true, false) => parent_time_ms + FOLLOW_UP_INTERVAL_MS,
             (false, false) => tick_ms + TICK_MS + PROPOSAL_DEADLINE_MS,
         };
         let failover_ms = self
@@ -283,7 +311,8 @@ impl Mempool {
             .max(parent.time_ms + FOLLOW_UP_INTERVAL_MS);
         scheduled_ms
             .min(failover_ms)
-            .max(parent.time_ms + MIN_BLOCK_INTERVAL_MS)
+            .min(parent_time_ms + MAX_BLOCK_GAP_MS)
+            .max(parent_time_ms + MIN_BLOCK_INTERVAL_MS)
     }
 
     /// Builds the child of `parent`, and the state after it. `parent` must not have ended the epoch.
@@ -451,28 +480,20 @@ fn can_become_final(header: &Header, final_height: u64, final_hash: Hash) -> boo
 
 /// Whether the chain has a block for the tick at `tick_ms`, or a later one. A block that only has the
 /// stragglers of an earlier tick does not count, or each late tick would split the next.
-fn has_block_of_tick(state: &MasterState, tick_ms: u64) -> bool {
-    state.time_ms >= tick_ms + PROPOSAL_DEADLINE_MS
-        || (state.time_ms >= tick_ms
+fn has_block_of_tick(state: &MasterState, time_ms: u64, tick_ms: u64) -> bool {
+    time_ms >= tick_ms + PROPOSAL_DEADLINE_MS
+        || (time_ms >= tick_ms
             && (state.shards.iter()).any(|entry| entry.header.chain_time_ms >= tick_ms))
 }
 
 /// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits
 /// a loaded cluster's tick over three blocks (`journal/rated-load.md`), and on a fast cluster makes
 /// every shard wait for a slow one (`journal/isolation.md`).
-fn compute_deadline_ms(
-    tick_ms: u64,
-    parent_time_ms: u64,
-    awaited_count: usize,
-    mut arrivals_ms: Vec<u64>,
-) -> u64 {
-    let default_ms = tick_ms + PROPOSAL_DEADLINE_MS;
+fn compute_deadline_ms(tick_ms: u64, awaited_count: usize, mut arrivals_ms: Vec<u64>) -> u64 {
     let Some(majority_index) = ((arrivals_ms.len() + awaited_count) * 3 / 4).checked_sub(1) else {
-        return default_ms;
+        return tick_ms + PROPOSAL_DEADLINE_MS;
     };
-    // Validators' timeouts assume that blocks are at most a tick and `PROPOSAL_DEADLINE_MS` apart.
-    let latest_ms = (parent_time_ms + TICK_MS + PROPOSAL_DEADLINE_MS)
-        .clamp(default_ms, tick_ms + MAX_PROPOSAL_DEADLINE_MS);
+    let latest_ms = tick_ms + MAX_PROPOSAL_DEADLINE_MS;
     arrivals_ms.sort_unstable();
     arrivals_ms
         .get(majority_index)

@@ -70,6 +70,11 @@ impl StoredBlocks {
         self.pending_vote.as_ref().map(|vote| vote.send_at_ms)
     }
 
+    /// Whether the due vote has three quarters of the running shards, which is what a leader waits for.
+    pub fn has_most_shards(&self) -> bool {
+        (self.pending_vote.as_ref()).is_some_and(|vote| vote.has_most_shards)
+    }
+
     /// Returns the list of a vote that is sent now: the blocks above the heights of `final_state`.
     pub fn take_vote(&mut self, final_state: &MasterState) -> BlockHashes {
         let is_partial = self

@@ -1,7 +1,10 @@
 //! Measures the time to finality on simulated sites, while healthy and around the loss of each site.
 
+use std::time::Duration;
+
 use clap::{Parser, ValueEnum};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
+use rubicon_types::ShardId;
 
 const FAILURE_MS: u64 = 13_000;
 const RETURN_MS: u64 = 25_000;
@@ -26,6 +29,9 @@ struct Arguments {
     validators: u16,
     #[arg(long, default_value_t = 10)]
     shards: u8,
+    /// The number of validators whose messages leave 100 ms late.
+    #[arg(long, default_value_t = 0)]
+    slow_validators: usize,
     /// The length of the phase `steady`, or with a lost site of `site_down`.
     #[arg(long, default_value_t = 240)]
     duration_s: u64,
@@ -62,8 +68,17 @@ fn measure_run(arguments: &Arguments, lost_site: Option<usize>) -> String {
     run_scenario(arguments.seed, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 30_000).await;
         cluster.set_traffic(Traffic::default());
+        for id in &cluster.chain.list_verifiers(ShardId(0))[..arguments.slow_validators] {
+            let node = cluster.get_node(*id).expect("every node has started");
+            node.network.set_send_delay(Duration::from_millis(100));
+        }
         cluster.sleep_ms(15_000).await;
         rows = measure_phases(cluster, lost_site, arguments.duration_s * 1_000).await;
+        let event_count = cluster.get_event_count("master term nullified");
+        rows += &format!(
+            "     {} nullified terms\n",
+            event_count / u64::from(arguments.validators)
+        );
     });
     rows
 }

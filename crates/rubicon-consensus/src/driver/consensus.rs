@@ -127,6 +127,7 @@ async fn probe_leader(node: Arc<Node>, leader: u16, timeout: Duration) -> ProbeR
     let start_ms = node.monotonic_ms();
     ProbeResult {
         leader,
+        was_connected: node.network.is_connected(node.members.get_node(leader)),
         is_voting: node.request_peer(leader, PeerRequest::Probe, timeout).await,
         round_trip_ms: node.monotonic_ms() - start_ms,
     }

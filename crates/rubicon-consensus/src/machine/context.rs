@@ -15,6 +15,7 @@ use rubicon_types::{MonotonicMs, NodeId, TICK_MS, encode};
 use super::{
     action::Action,
     event::{Event, Now},
+    round_trip::RoundTripEstimator,
 };
 use crate::{head::Head, members::Members};
 
@@ -30,8 +31,9 @@ pub(super) struct Context {
     pub suspects: BTreeSet<u16>,
     /// The view that the last notarization or nullification has begun.
     pub entered_view: u64,
-    /// The allowance for measured network and CPU delay that extends a validator's timeouts.
-    pub slack_ms: u64,
+    pub round_trip: RoundTripEstimator,
+    /// The last tick of which this validator has stored most blocks, and when it first voted for them.
+    pub voted_tick: Option<(u64, MonotonicMs)>,
     /// The number of jobs that can run in parallel.
     pub thread_count: usize,
     pub actions: VecDeque<Action>,
@@ -57,7 +59,8 @@ impl Context {
             unreachable_validators: BTreeSet::new(),
             suspects: BTreeSet::new(),
             entered_view: 0,
-            slack_ms: 0,
+            round_trip: RoundTripEstimator::default(),
+            voted_tick: None,
             thread_count,
             actions: VecDeque::new(),
             deadline_ms: None,
@@ -86,6 +89,11 @@ impl Context {
 
     pub fn is_reachable(&self, validator: u16) -> bool {
         !self.unreachable_validators.contains(&validator)
+    }
+
+    /// The number of reachable validators, the local one included.
+    pub fn count_reachable(&self) -> usize {
+        self.members.validator_nodes.len() - self.unreachable_validators.len()
     }
 
     /// Whether `validator` is probably unable to lead or to collect votes.

@@ -201,4 +201,6 @@ pub(crate) struct ProbeResult {
     /// `None` if the request has failed.
     pub is_voting: Option<bool>,
     pub round_trip_ms: u64,
+    /// If not, `round_trip_ms` may include a handshake or the end of a partition.
+    pub was_connected: bool,
 }

@@ -7,6 +7,7 @@
 //! | `fork` | When the evidence of a fork is sent |
 //! | `follower`, `subscription` | Which pushed blocks a follower takes, and from which provider |
 //! | `routing`, `keepalive` | Which validators get the votes and headers, and which connections stay open |
+//! | `round_trip` | What the network adds to each timeout |
 //! | `voter` | When a verifier sends tick votes and acknowledgements |
 //! | `certifier` | Where a collator sends its headers, and when it has a certificate |
 //! | `submitter` | When a certificate goes to the leader, and when to all validators |
@@ -26,6 +27,7 @@ mod keepalive;
 #[cfg(test)]
 mod model;
 mod rejoin;
+mod round_trip;
 mod routing;
 mod submitter;
 mod subscription;
@@ -115,10 +117,10 @@ impl MasterMachine {
         }
     }
 
-    /// Takes over the timeouts' slack from the machine of the `previous` epoch. On a slow network,
+    /// Takes over the round trip from the machine of the `previous` epoch. On a slow network,
     /// the first terms would otherwise time out before a probe has measured the delay.
-    pub fn inherit_slack(&mut self, previous: Self) {
-        self.context.slack_ms = previous.context.slack_ms;
+    pub fn inherit_round_trip(&mut self, previous: Self) {
+        self.context.round_trip = previous.context.round_trip;
     }
 
     /// Records `event`. Most decisions wait for [`Self::poll_action`], so that messages which arrive

@@ -34,8 +34,6 @@ pub(super) struct Subscription {
     attempt_count: u64,
     /// When the last attempts started, newest first.
     start_times_ms: [MonotonicMs; 4],
-    /// Of the last successful response, even a late one. It extends [`UPDATE_TIMEOUT_MS`].
-    round_trip_ms: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -76,7 +74,6 @@ impl Subscription {
             attempt: None,
             attempt_count: 0,
             start_times_ms: Default::default(),
-            round_trip_ms: 0,
         }
     }
 
@@ -90,7 +87,7 @@ impl Subscription {
     ) {
         let index = (self.attempt_count - attempt_number) as usize;
         if is_current && let Some(&started_at_ms) = self.start_times_ms.get(index) {
-            self.round_trip_ms = context.now.monotonic_ms - started_at_ms;
+            (context.round_trip).record_sample(context.now.monotonic_ms - started_at_ms);
         }
         let Some(attempt) = self
             .attempt
@@ -174,7 +171,9 @@ impl Subscription {
             Attempt::Substitution(candidate) | Attempt::Poll(candidate) => candidate,
         };
         let timeout_ms = match chain.is_synced() && context.is_clock_set {
-            true => (UPDATE_TIMEOUT_MS + self.round_trip_ms).min(SYNC_TIMEOUT_MS),
+            true => {
+                (UPDATE_TIMEOUT_MS + context.round_trip.get_allowance_ms(1)).min(SYNC_TIMEOUT_MS)
+            }
             false => SYNC_TIMEOUT_MS,
         };
         (self.attempt, self.deadline_ms) = (Some(attempt), context.schedule_timeout(timeout_ms));

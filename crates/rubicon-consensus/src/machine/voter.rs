@@ -151,11 +151,19 @@ impl Voter {
         if vote_time_ms.is_some() {
             (recipients, self.voted_at_ms) = (proposers, context.now.chain_ms);
         }
+        let has_most_shards = self.stored_blocks.has_most_shards();
         let blocks = self.stored_blocks.take_vote(&context.head.state);
         let headers = (blocks.keys()).filter_map(|&shard| self.stored_blocks.get_header(shard));
         let Some(tick_ms) = headers.map(|header| header.chain_time_ms).max() else {
             return;
         };
+        if has_most_shards
+            && context
+                .voted_tick
+                .is_none_or(|(last_ms, _)| last_ms != tick_ms)
+        {
+            context.voted_tick = Some((tick_ms, context.now.monotonic_ms));
+        }
         let message = TickMessage::Vote {
             vote: self.signer.sign_tick_vote(self.validator, blocks),
             voted_at_ms: self.voted_at_ms,

@@ -130,7 +130,11 @@ impl Chain {
     /// Proposes and finalizes blocks as the mempool schedules them.
     pub fn run_until(&mut self, end_ms: u64) {
         while self.now_ms < end_ms {
-            if self.mempool.get_proposal_time_ms(&self.state, self.now_ms) <= self.now_ms {
+            if self
+                .mempool
+                .get_proposal_time_ms(&self.state, self.state.time_ms, self.now_ms)
+                <= self.now_ms
+            {
                 let (block, state) = self.mempool.build_block(
                     &self.genesis.first_epoch().config,
                     &self.state,

@@ -243,7 +243,7 @@ fn leader_proposes_the_blocks_of_an_earlier_tick_at_once() {
     let Chain { mempool, state, .. } = &mut leader.chain;
     let now_ms = START_MS + TICK_MS + 10;
     state.time_ms = START_MS + 400;
-    assert!(mempool.get_proposal_time_ms(state, now_ms) <= now_ms);
+    assert!(mempool.get_proposal_time_ms(state, state.time_ms, now_ms) <= now_ms);
 }
 
 #[test]

@@ -17,6 +17,7 @@ mod floods;
 mod hot_accounts;
 mod keys;
 mod known_issues;
+mod leaders;
 mod mock_collator;
 mod old_blocks;
 mod providers;

@@ -158,7 +158,7 @@ fn only_the_last_block_itself_follows_it_whatever_its_age() {
 
 #[test]
 fn leader_proposes_the_last_block_again_after_200_ms_or_at_the_start_of_its_term() {
-    for (term, view, expected_ms) in [(0, 3, 201), (1, TERM_LENGTH + 1, 0)] {
+    for (term, view, expected_ms) in [(0, 3, 200), (1, TERM_LENGTH + 1, 0)] {
         let mut fixture = start_prepared(term);
         let hash = fixture
             .receive_proposal(2, &fixture.create_last_block().block.block)

@@ -367,6 +367,7 @@ impl Fixture {
             leader,
             is_voting: round_trip_ms.map(|_| true),
             round_trip_ms: round_trip_ms.unwrap_or(400),
+            was_connected: true,
         };
         self.handle_event(ConsensusEvent::LeadersProbed(
             leaders.iter().map(create_result).collect(),

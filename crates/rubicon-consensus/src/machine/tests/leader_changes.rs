@@ -7,9 +7,9 @@ use rubicon_master::{
 use rubicon_network::Channel;
 use rubicon_types::TICK_MS;
 
-use super::fixture::{Fixture, HEALTHY_REPORT, Process, START_MS};
+use super::fixture::{CALL, Fixture, HEALTHY_REPORT, Process, START_MS, create_proposal};
 use crate::{
-    machine::{Action, ConsensusAction},
+    machine::{Action, ConsensusAction, ConsensusEvent, Event, ProbeResult},
     message::ConsensusMessage,
     schedule::TERM_LENGTH,
 };
@@ -46,25 +46,153 @@ fn proposal_is_awaited_for_1000_ms_after_a_finalization() {
     assert_eq!(fixture.measure_timeout_ms(2), 1_000);
 }
 
-#[test]
-fn finalization_is_awaited_for_800_ms_after_a_proposal() {
-    let mut fixture = Fixture::start_voting(1);
-    fixture.advance_to(500);
-    fixture.receive_proposal(1, &fixture.create_block(1, &[]).block.block);
-    assert_eq!(fixture.measure_timeout_ms(1), 800);
+/// A voting validator at the second tick. All four shards had a block in the first.
+fn start_verifier(term: u64) -> Fixture {
+    let mut fixture = Fixture::start_voting(term);
+    fixture.start_voter();
+    fixture.store_blocks(&[0, 1, 2, 3]);
+    let block = fixture.create_block(1, &[0, 1, 2, 3]).block;
+    let proposal = fixture.receive_proposal(1, &block.block);
+    fixture.report_certificate(Finalize(proposal));
+    fixture.advance_to(TICK_MS);
+    fixture
 }
 
 #[test]
-fn first_proposal_is_awaited_for_400_ms_and_up_to_fourfold_while_terms_keep_failing() {
-    let mut fixture = Fixture::start_voting_among(10, 11);
-    let timeouts_ms = [0, 1, 2, 3, 4, 5, 6, 7].map(|term| {
+fn proposal_is_awaited_for_250_ms_after_the_vote_for_most_shards_except_by_its_leader() {
+    let cases: [(u64, &[usize], u64); 4] = [
+        (1, &[0, 1, 2, 3], 250),
+        (1, &[0, 1, 2], 275),
+        (1, &[0, 1], 360),
+        (0, &[0, 1, 2, 3], 360),
+    ];
+    for (term, shards, expected_ms) in cases {
+        let mut fixture = start_verifier(term);
+        fixture.advance_to(TICK_MS + 40);
+        fixture.store_blocks(shards);
+        assert_eq!(fixture.measure_timeout_ms(2), expected_ms, "{shards:?}");
+    }
+}
+
+#[test]
+fn vote_that_follows_its_ticks_proposal_starts_no_timeout() {
+    let mut fixture = start_verifier(1);
+    let proposal = fixture.receive_proposal(2, &fixture.create_block(2, &[0, 1, 2]).block.block);
+    fixture.advance_to(TICK_MS + 10);
+    fixture.store_blocks(&[0, 1, 2, 3]);
+    fixture.report_certificate(Finalize(proposal));
+    assert_eq!(fixture.measure_timeout_ms(3), 990);
+}
+
+#[test]
+fn finalization_is_awaited_for_450_ms_after_the_proposal_or_after_it_was_due() {
+    for (is_due, expected_ms) in [(false, 450), (true, 350)] {
+        let mut fixture = start_verifier(1);
+        if is_due {
+            fixture.store_blocks(&[0, 1, 2, 3]);
+        }
+        fixture.advance_to(TICK_MS + 100);
+        fixture.receive_proposal(2, &fixture.create_block(2, &[]).block.block);
+        assert_eq!(fixture.measure_timeout_ms(2), expected_ms);
+    }
+}
+
+#[test]
+fn margin_grows_after_every_four_failed_terms_in_a_row_up_to_fourfold() {
+    let mut fixture = Fixture::start_voting_among(20, 21);
+    let timeouts_ms = Vec::from_iter((0..18).map(|term| {
+        let timeout_ms = fixture.measure_timeout_ms(term * TERM_LENGTH + 1);
         fixture.report_certificate(Nullify(term * TERM_LENGTH + 1));
-        fixture.measure_timeout_ms((term + 1) * TERM_LENGTH + 1)
-    });
-    assert_eq!(
-        timeouts_ms,
-        [400, 800, 800, 1_200, 1_200, 1_600, 1_600, 1_600]
+        timeout_ms
+    }));
+    let expected_ms = [&[1_000][..], &[250; 3], &[500; 4], &[750; 4], &[1_000; 6]];
+    assert_eq!(timeouts_ms, expected_ms.concat());
+}
+
+#[test]
+fn margin_grows_if_half_of_the_terms_fail_but_not_if_a_third_do() {
+    for (period, expected_ms) in [(2, 1_250), (3, 1_000)] {
+        let mut fixture = Fixture::start_voting_among(30, 31);
+        for term in 0..28 {
+            let views = term * TERM_LENGTH + 1..=(term + 1) * TERM_LENGTH;
+            match term % period {
+                0 => fixture.report_certificate(Nullify(*views.start())),
+                _ => views.for_each(|view| {
+                    fixture.report_certificate(Finalize(create_proposal(
+                        view,
+                        &MasterBlock::default(),
+                    )));
+                }),
+            }
+        }
+        assert_eq!(
+            fixture.measure_timeout_ms(28 * TERM_LENGTH + 1),
+            expected_ms
+        );
+    }
+}
+
+#[test]
+fn margin_doubles_while_few_more_than_a_quorum_are_reachable() {
+    for (failed_count, expected_ms) in [(39, 1_000), (40, 1_250), (49, 1_250)] {
+        let mut fixture = Fixture::start_voting_among(1, 150);
+        let failed = (2..2 + failed_count).map(|term| fixture.get_term_leader(term));
+        fixture.set_unreachable(&Vec::from_iter(failed));
+        assert_eq!(fixture.measure_timeout_ms(1), expected_ms);
+    }
+}
+
+#[test]
+fn block_that_is_dated_ahead_delays_no_successor() {
+    let mut fixture = Fixture::start_voting(1);
+    let block = fixture.create_block_at(
+        &fixture.get_state(),
+        TERM_LENGTH,
+        START_MS + 1_000,
+        Vec::new(),
     );
+    fixture.handle_event(Event::BlockAdopted(block));
+    fixture.request_proposal(TERM_LENGTH + 1);
+    assert_eq!(fixture.wait_until(Fixture::take_replies).0, 150);
+}
+
+#[test]
+fn new_leader_waits_for_the_tick_unless_its_parent_stays_unfinalized_for_50_ms() {
+    for (is_parent_final, expected_ms) in [(true, 750), (false, 250)] {
+        let mut fixture = Fixture::start_voting(1);
+        fixture.advance_to(200);
+        let proposal = fixture.receive_proposal(1, &fixture.create_block(1, &[]).block.block);
+        if is_parent_final {
+            fixture.report_certificate(Finalize(proposal));
+        }
+        fixture.report_certificate(Nullify(2));
+        fixture.handle_event(ConsensusEvent::ProposalRequested {
+            call: CALL,
+            view: TERM_LENGTH + 1,
+            parent_hash: proposal.block_hash,
+        });
+        assert_eq!(fixture.wait_until(Fixture::take_replies).0, expected_ms);
+    }
+}
+
+#[test]
+fn first_probe_of_a_connection_counts_only_without_any_estimate() {
+    for (has_estimate, expected_ms) in [(true, 1_020), (false, 1_600)] {
+        let mut fixture = Fixture::start_voting(1);
+        let peers = fixture.list_peers();
+        if has_estimate {
+            fixture.answer_probes(&[(peers[0], Some(10))]);
+        }
+        let create_result = |(leader, was_connected, round_trip_ms)| ProbeResult {
+            leader,
+            is_voting: Some(true),
+            round_trip_ms,
+            was_connected,
+        };
+        let results = [(peers[0], true, 10), (peers[1], false, 300)].map(create_result);
+        fixture.handle_event(ConsensusEvent::LeadersProbed(results.into()));
+        assert_eq!(fixture.measure_timeout_ms(1), expected_ms);
+    }
 }
 
 #[test]
@@ -76,7 +204,7 @@ fn nullifications_in_the_log_do_not_extend_the_timeouts_after_a_restart() {
     let view = 8 * TERM_LENGTH + 1;
     fixture.complete_query(view, HEALTHY_REPORT, true);
     fixture.report_certificate(Nullify(view));
-    assert_eq!(fixture.measure_timeout_ms(view + TERM_LENGTH), 400);
+    assert_eq!(fixture.measure_timeout_ms(view + TERM_LENGTH), 1_000);
 }
 
 #[test]
@@ -93,10 +221,10 @@ fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms_at_any_round_tri
 #[test]
 fn slow_votes_do_not_extend_the_wait_in_a_view_that_cannot_be_finalized() {
     let cases: [(&[u64], &[u64], u64); 4] = [
-        (&[], &[], 3_200 + 12_000),
-        (&[6], &[], 3_200),
-        (&[0, 1], &[2], 3_200 + 12_000),
-        (&[0, 1], &[2, 3], 3_200),
+        (&[], &[], 900 + 12_000),
+        (&[6], &[], 900),
+        (&[0, 1], &[2], 900 + 12_000),
+        (&[0, 1], &[2, 3], 900),
     ];
     for (failed_terms, nullifying_terms, expected_ms) in cases {
         let mut fixture = Fixture::start_voting_among(10, 11);
@@ -127,7 +255,7 @@ fn vote_of_a_suspected_leader_ends_the_suspicion() {
     fixture.answer_probes(&[(next_leader, None)]);
     fixture.receive_nullify_vote(next_leader, 1);
     fixture.report_certificate(Nullify(1));
-    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 400);
+    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 1_000);
 }
 
 #[test]
@@ -151,8 +279,8 @@ fn invalid_proposal_or_the_leaders_own_nullify_vote_ends_the_wait() {
 }
 
 #[test]
-fn timeouts_are_extended_by_eight_median_round_trips_up_to_3_s() {
-    for (round_trips_ms, expected_ms) in [([10, 20, 390], 1_160), ([10, 380, 390], 4_000)] {
+fn timeouts_are_extended_by_two_quorum_round_trips_up_to_3_s() {
+    for (round_trips_ms, expected_ms) in [([10, 20, 390], 1_040), ([10, 1_600, 1_700], 4_000)] {
         let mut fixture = Fixture::start_voting(1);
         let results = fixture
             .list_peers()
@@ -169,7 +297,7 @@ fn timeouts_cover_a_distant_peer_while_the_quorum_needs_it() {
     let leaders = [0, 1, 2].map(|term| fixture.get_term_leader(term));
     let results = leaders.into_iter().zip([Some(0), Some(300), None]);
     fixture.answer_probes(&Vec::from_iter(results));
-    assert_eq!(fixture.measure_timeout_ms(1), 3_400);
+    assert_eq!(fixture.measure_timeout_ms(1), 1_600);
 }
 
 #[test]
@@ -177,7 +305,7 @@ fn probe_timeout_doubles_only_if_most_probes_time_out_and_adds_no_slack() {
     for (round_trips_ms, expected_probe_ms, expected_leader_ms) in [
         ([None, Some(0), Some(0)], 400, 30),
         ([None, None, Some(0)], 800, 30),
-        ([None; 3], 800, 400),
+        ([None; 3], 800, 500),
     ] {
         let mut fixture = Fixture::start_voting(3);
         let leaders = [1, 2, 0].map(|term| fixture.get_term_leader(term));

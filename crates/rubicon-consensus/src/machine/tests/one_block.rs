@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rubicon_master::{
-    Certificate, Finality, MasterBlock, OwnerEvent, Proposal, TickVote,
+    Certificate, Finality, MasterBlock, Mempool, OwnerEvent, Proposal, TickVote,
     VoteSubject::{Finalize, Notarize},
 };
 use rubicon_network::Channel;
@@ -27,7 +27,7 @@ impl Fixture {
         self.handle_event(Event::BlockStored(Box::new(header), owner));
     }
 
-    fn store_blocks(&mut self, shards: &[usize]) {
+    pub fn store_blocks(&mut self, shards: &[usize]) {
         for &shard in shards {
             self.store_block(self.create_header(shard));
         }
@@ -311,6 +311,23 @@ fn leader_waits_20_ms_for_the_last_quarter_of_the_shards() {
     fixture.notarize_own_block(2);
     assert_eq!(fixture.elapsed_ms, TICK_MS + 20);
     assert_eq!(fixture.take_proposed_block().headers.len(), 3);
+}
+
+#[test]
+fn validator_without_a_vote_for_most_of_a_block_is_late() {
+    let (fixture, headers) = start_leader(4, 0);
+    let (config, mut mempool) = (
+        &fixture.members.epoch.config,
+        Mempool::new(&fixture.members.genesis),
+    );
+    for (validator, block_count) in [(0, 4), (1, 1), (2, 2)] {
+        let vote = fixture.sign_tick_vote(validator, &headers[..block_count]);
+        mempool.insert_tick_vote(config, vote, 0, 0);
+    }
+    for (shards, expected) in [(&[0, 1, 2, 3][..], &[1, 3][..]), (&[3], &[])] {
+        let block = fixture.create_block(2, shards).block;
+        assert_eq!(mempool.list_late_voters(config, &block.block), expected);
+    }
 }
 
 #[test]

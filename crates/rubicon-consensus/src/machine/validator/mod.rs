@@ -13,8 +13,9 @@
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
 //! | `voting` | Which votes are signed, logged and routed |
 //! | `outbox` | When and how a vote or certificate is sent |
-//! | `pacemaker`, `resignation`, `prober` | When a leader is abandoned |
+//! | `pacemaker`, `disk_allowance`, `resignation`, `prober` | When a leader is abandoned |
 
+mod disk_allowance;
 mod forwarder;
 mod intake;
 mod outbox;
@@ -157,7 +158,10 @@ impl Validator {
                 view,
                 parent_hash,
             } => {
-                (self.calls).insert(call, Call::Proposal(Proposer::new(view, parent_hash)));
+                (self.calls).insert(
+                    call,
+                    Call::Proposal(Proposer::new(context, view, parent_hash)),
+                );
             }
             ConsensusEvent::VerificationRequested {
                 call,
@@ -165,8 +169,9 @@ impl Validator {
                 parent_hash,
                 block_hash,
             } => {
-                let slack_ms = voting.get_vote_slack_ms();
-                let verification = Verification::new(call, view, parent_hash, block_hash, slack_ms);
+                let allowance_ms = voting.get_disk_allowance_ms();
+                let verification =
+                    Verification::new(call, view, parent_hash, block_hash, allowance_ms);
                 self.calls.insert(call, Call::Verification(verification));
             }
             ConsensusEvent::CertificationRequested(call, hash) => {
@@ -253,7 +258,20 @@ impl Validator {
 
     /// See [`Voting::commit_blocks`].
     pub fn commit_blocks(&mut self, context: &mut Context, chain: &mut FinalChain) {
+        let height = context.get_height();
         self.voting.commit_blocks(context, chain);
+        if context.get_height() > height
+            && context.members.leads_view(context.head.view)
+            && let Some(head) = &context.head.block
+        {
+            for validator in self
+                .intake
+                .mempool
+                .list_late_voters(&context.members.epoch.config, &head.block)
+            {
+                metrics::counter!("rubicon_master_late_votes_total", "validator" => validator.to_string()).increment(1);
+            }
+        }
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {

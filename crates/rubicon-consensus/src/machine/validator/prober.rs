@@ -10,15 +10,15 @@ use crate::machine::{
     catch_up::request_update,
     context::Context,
     event::{ProbeResult, UpdatePurpose},
+    round_trip::MAX_ALLOWANCE_MS,
 };
 
 const PROBED_LEADER_COUNT: usize = 6;
 const PROBE_INTERVAL_MS: u64 = 500;
 const COMPARISON_INTERVAL_MS: u64 = 1_000;
 const PROBE_TIMEOUT_MS: u64 = 400;
-/// A view takes four round trips through the relay tree, and its work is delayed by the same load.
-const ROUND_TRIPS_PER_SLACK: u64 = 8;
-const MAX_SLACK_MS: u64 = 3_000;
+/// The probed validators may be further away than a quorum.
+const PROBE_ROUND_TRIPS: u64 = 2;
 
 /// All times are on the monotonic clock.
 #[derive(Default)]
@@ -67,8 +67,13 @@ impl Prober {
             .filter(|leader| !self.recent_voters.contains(leader));
         context.suspects = (failed_leaders.chain(context.suspects.take(&current_leader))).collect();
 
-        context.slack_ms = compute_slack_ms(context.slack_ms, results);
-        metrics::gauge!("rubicon_master_timeout_slack_seconds").set(context.slack_ms as f64 / 1e3);
+        if let Some(sample_ms) =
+            find_quorum_round_trip_ms(results, !context.round_trip.has_sample())
+        {
+            context.round_trip.record_sample(sample_ms);
+        }
+        let round_trip_s = context.round_trip.get_allowance_ms(1) as f64 / 1e3;
+        metrics::gauge!("rubicon_master_round_trip_seconds").set(round_trip_s);
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
@@ -84,8 +89,8 @@ impl Prober {
             // Only an answer measures the delay, so the timeout doubles until enough arrive.
             let backoff_ms = u64::from(self.is_timeout_too_short) * 2 * self.timeout_ms;
             self.timeout_ms = backoff_ms.clamp(
-                PROBE_TIMEOUT_MS + context.slack_ms,
-                PROBE_TIMEOUT_MS + MAX_SLACK_MS,
+                PROBE_TIMEOUT_MS + context.round_trip.get_allowance_ms(PROBE_ROUND_TRIPS),
+                PROBE_TIMEOUT_MS + MAX_ALLOWANCE_MS,
             );
             context.push_action(ConsensusAction::ProbeLeaders {
                 leaders,
@@ -109,14 +114,15 @@ fn count_needed_peers(results: &[ProbeResult]) -> usize {
     compute_quorum(results.len() + 1) - 1
 }
 
-/// Rises at once with the round trip that completes a quorum, and decays slowly.
-fn compute_slack_ms(previous_ms: u64, results: &[ProbeResult]) -> u64 {
+/// The round trip that completes a quorum. A new connection's first probe also measures its handshake,
+/// so it counts only `without_estimate`.
+fn find_quorum_round_trip_ms(results: &[ProbeResult], without_estimate: bool) -> Option<u64> {
     let mut answers: Vec<_> = (results.iter())
+        .filter(|result| result.was_connected || without_estimate)
         .filter_map(|result| Some((!result.is_voting?, result.round_trip_ms)))
         .collect();
     answers.sort_unstable();
     answers.truncate(count_needed_peers(results));
     let round_trips_ms = answers.into_iter().map(|(_, round_trip_ms)| round_trip_ms);
-    let measured_ms = round_trips_ms.max().unwrap_or(0) * ROUND_TRIPS_PER_SLACK;
-    measured_ms.max(previous_ms * 3 / 4).min(MAX_SLACK_MS)
+    round_trips_ms.max()
 }

@@ -3,26 +3,35 @@
 use std::sync::Arc;
 
 use rubicon_master::{MasterState, Mempool};
-use rubicon_types::Hash;
+use rubicon_types::{Hash, MonotonicMs};
 
-use super::proposals::Proposals;
+use super::{proposals::Proposals, verification::MAX_TIME_LEAD_MS};
 use crate::{machine::context::Context, schedule::compute_term_start};
 
 /// How long a leader waits for the finalization of its epoch's last block before it proposes that again.
 const REPROPOSAL_DELAY_MS: u64 = 200;
 
+/// How long a new leader waits for the finalization of its parent, plus a round trip. After that, only
+/// a child can make the parent final.
+const PARENT_FINALITY_TIMEOUT_MS: u64 = 50;
+
 pub(super) struct Proposer {
     view: u64,
     parent_hash: Hash,
     parent: Option<Arc<MasterState>>,
+    requested_at_ms: MonotonicMs,
+    /// The parent's time, unless its leader has dated it ahead of the local clock.
+    parent_time_ms: u64,
 }
 
 impl Proposer {
-    pub fn new(view: u64, parent_hash: Hash) -> Self {
+    pub fn new(context: &Context, view: u64, parent_hash: Hash) -> Self {
         Self {
             view,
             parent_hash,
             parent: None,
+            requested_at_ms: context.now.monotonic_ms,
+            parent_time_ms: context.now.chain_ms,
         }
     }
 
@@ -37,16 +46,26 @@ impl Proposer {
             self.parent = proposals.poll_state(context, self.parent_hash);
         }
         let (parent, now_ms) = (self.parent.as_ref()?, context.now.chain_ms);
-        // A term's first block is due at once: it shows everyone that the new leader is live.
+        // A quorum has found the parent at most `MAX_TIME_LEAD_MS` ahead. Beyond that, this clock is wrong.
+        let min_time_ms = parent.time_ms.saturating_sub(MAX_TIME_LEAD_MS);
+        self.parent_time_ms = (self.parent_time_ms.min(now_ms)).clamp(min_time_ms, parent.time_ms);
         let is_first_view = self.view == compute_term_start(self.view);
-        if parent.config.epoch > context.members.epoch.number() {
-            let is_due =
-                is_first_view || context.poll_chain_time(parent.time_ms + REPROPOSAL_DELAY_MS);
-            return is_due.then_some(self.parent_hash);
-        }
-        if !is_first_view && !context.poll_chain_time(mempool.get_proposal_time_ms(parent, now_ms))
-        {
+        let finality_timeout_ms =
+            PARENT_FINALITY_TIMEOUT_MS + context.round_trip.get_allowance_ms(1);
+        let is_parent_overdue = is_first_view
+            && parent.height > context.get_height()
+            && context.poll_deadline(self.requested_at_ms + finality_timeout_ms);
+        let has_ended_epoch = parent.config.epoch > context.members.epoch.number();
+        let due_ms = match has_ended_epoch {
+            true if is_first_view => now_ms,
+            true => self.parent_time_ms + REPROPOSAL_DELAY_MS,
+            false => mempool.get_proposal_time_ms(parent, self.parent_time_ms, now_ms),
+        };
+        if !is_parent_overdue && !context.poll_chain_time(due_ms) {
             return None;
+        }
+        if has_ended_epoch {
+            return Some(self.parent_hash);
         }
         let (block, state) = mempool.build_block(&context.members.epoch.config, parent, now_ms);
         let hash = state.block_hash;

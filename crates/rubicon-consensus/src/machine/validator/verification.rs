@@ -13,7 +13,7 @@ use crate::machine::{
 };
 
 /// A voter waits until a proposal's time is at most this far ahead of its clock.
-const MAX_TIME_LEAD_MS: u64 = 1_000;
+pub(super) const MAX_TIME_LEAD_MS: u64 = 1_000;
 /// A voter refuses a proposal whose time is further behind its clock.
 const MAX_TIME_LAG_MS: u64 = 2_000;
 
@@ -22,13 +22,16 @@ const INCLUSION_TIMEOUT_MS: u64 = TICK_MS;
 /// The same for a proposal that also replaces the shard's owner. It covers forwarding to the leader.
 const FAILOVER_INCLUSION_TIMEOUT_MS: u64 = 100;
 
+/// These times grow by this many round trips, because refusing a proposal costs its term.
+const REFUSAL_ROUND_TRIPS: u64 = 8;
+
 pub(super) struct Verification {
     call: CallId,
     pub view: u64,
     parent_hash: Hash,
     block_hash: Hash,
     /// Extends [`MAX_TIME_LAG_MS`], because a proposal waits for its leader's sync.
-    vote_slack_ms: u64,
+    disk_allowance_ms: u64,
     /// `None` until the block and its parent's state are available.
     transition: Option<Transition>,
     /// The number of running signature checks. `None` until they have started.
@@ -52,14 +55,14 @@ impl Verification {
         view: u64,
         parent_hash: Hash,
         block_hash: Hash,
-        vote_slack_ms: u64,
+        disk_allowance_ms: u64,
     ) -> Self {
         Self {
             call,
             view,
             parent_hash,
             block_hash,
-            vote_slack_ms,
+            disk_allowance_ms,
             transition: None,
             job_count: None,
             job_error: None,
@@ -116,7 +119,11 @@ impl Verification {
             && let Some(block) = proposals.get_block(&self.block_hash)
             && let Some(parent) = proposals.poll_state(context, self.parent_hash)
         {
-            let max_lag_ms = MAX_TIME_LAG_MS + context.slack_ms.max(self.vote_slack_ms);
+            let max_lag_ms = MAX_TIME_LAG_MS
+                + context
+                    .round_trip
+                    .get_allowance_ms(REFUSAL_ROUND_TRIPS)
+                    .max(self.disk_allowance_ms);
             let transition = Transition::new(context, intake, self.view, parent, block, max_lag_ms);
             self.transition = Some(transition?);
         }
@@ -152,7 +159,8 @@ impl Transition {
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
             ));
         }
-        let timeout_ms = INCLUSION_TIMEOUT_MS + context.slack_ms;
+        let timeout_ms =
+            INCLUSION_TIMEOUT_MS + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
         let omitted_shards = intake.list_omitted_shards(context, view, &parent, &block, timeout_ms);
         let is_forwarded =
             |&shard: &ShardId| intake.forwarder.has_forwarded(context, shard, timeout_ms);
@@ -185,7 +193,8 @@ impl Transition {
         intake: &Intake,
         view: u64,
     ) -> Result<bool, String> {
-        let timeout_ms = FAILOVER_INCLUSION_TIMEOUT_MS + context.slack_ms;
+        let timeout_ms = FAILOVER_INCLUSION_TIMEOUT_MS
+            + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
         while let Some(&(shard, timeout_at_ms)) = self.failovers.front()
             && context.poll_chain_time(timeout_at_ms)
         {

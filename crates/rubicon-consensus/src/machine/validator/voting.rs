@@ -84,10 +84,9 @@ fn deliver_certificate(context: &mut Context, certificate: &QuorumCertificate) {
 /// The site collectors of this leader's proposal. There are none while no quorum is reachable, because
 /// a validator that returns without its disk may then need the leader's denial of a notarization.
 fn name_site_collectors(context: &Context, view: u64) -> Vec<u16> {
-    let members = &context.members;
-    match members.validator_nodes.len() - context.unreachable_validators.len() {
-        reachable_count if reachable_count < members.verifier.quorum() => Vec::new(),
-        _ => list_site_collectors(context, view),
+    match context.count_reachable() < context.members.verifier.quorum() {
+        true => Vec::new(),
+        false => list_site_collectors(context, view),
     }
 }
 
@@ -131,7 +130,7 @@ impl Voting {
             deliver_certificate(context, &certificate);
             voting.advance_view(context, certificate);
         }
-        voting.pacemaker.reset_timeout_factor();
+        voting.pacemaker.reset_failure_score();
         voting
     }
 
@@ -139,14 +138,14 @@ impl Voting {
         self.guard.is_voting()
     }
 
-    /// See [`Pacemaker::get_vote_slack_ms`].
-    pub fn get_vote_slack_ms(&self) -> u64 {
-        self.pacemaker.get_vote_slack_ms()
+    /// What slow disks add to a timeout.
+    pub fn get_disk_allowance_ms(&self) -> u64 {
+        self.pacemaker.disk.get_allowance_ms()
     }
 
     pub fn handle_sync(&mut self, context: &Context, number: u64) {
         if let Some(started_at_ms) = self.outbox.handle_sync(number) {
-            (self.pacemaker).record_sync(context.now.monotonic_ms - started_at_ms);
+            (self.pacemaker.disk).record_sync(context.now.monotonic_ms - started_at_ms);
         }
     }
 
@@ -154,7 +153,7 @@ impl Voting {
         self.prober.handle_results(context, results);
         // A slow disk delays no probe.
         if self.prober.has_quorum_timed_out() {
-            self.pacemaker.discard_vote_delays();
+            self.pacemaker.disk.discard_vote_delays();
         }
     }
 
@@ -247,14 +246,15 @@ impl Voting {
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
                 self.resignation.handle_nullification(now_ms);
                 let was_leader_suspected = context.is_suspected(leader);
-                (self.pacemaker).handle_nullification(was_leader_suspected, now_ms);
+                (self.pacemaker).enter_next_term(entered_view, was_leader_suspected, now_ms);
                 // This sync then overlaps the one that the new leader's proposal waits for.
                 if self.has_started_voting {
                     self.outbox.start_sync(context);
                     self.synced_view = entered_view;
                 }
+            } else {
+                self.pacemaker.enter_next_view(subject.view(), now_ms);
             }
-            self.pacemaker.enter_view(entered_view);
             context.entered_view = entered_view;
             self.entry_certificate = Some(certificate.clone());
         }
@@ -394,14 +394,26 @@ impl Voting {
         peers.filter(can_finalize).count() < members.verifier.quorum()
     }
 
-    fn nullify_if_due(&mut self, context: &mut Context) {
-        let view = self.pacemaker.view();
-        let leader = context.members.schedule.get_leader(view);
-        let conditions = Conditions {
+    fn get_conditions(&self, context: &Context) -> Conditions {
+        let (members, view) = (&context.members, self.pacemaker.view());
+        let (leader, validator_count) = (
+            members.schedule.get_leader(view),
+            members.validator_nodes.len(),
+        );
+        Conditions {
             is_leader_suspected: context.is_suspected(leader),
-            lacks_quorum: self.get_vote_slack_ms() > 0 && self.lacks_quorum(context, view),
-            slack_ms: context.slack_ms,
-        };
+            lacks_quorum: self.get_disk_allowance_ms() > 0 && self.lacks_quorum(context, view),
+            has_bare_quorum: !context.unreachable_validators.is_empty()
+                && context.count_reachable()
+                    < members.verifier.quorum() + validator_count.div_ceil(15),
+            round_trip: context.round_trip,
+            // A leader's nullify vote ends everyone's wait, and its own vote may be the earliest.
+            voted_tick: context.voted_tick.filter(|_| !members.is_local(leader)),
+        }
+    }
+
+    fn nullify_if_due(&mut self, context: &mut Context) {
+        let (view, conditions) = (self.pacemaker.view(), self.get_conditions(context));
         let routing = (self.pacemaker).poll_nullify(conditions, context.now.monotonic_ms);
         context.poll_deadline(self.pacemaker.get_deadline_ms(conditions));
         let subject = VoteSubject::Nullify(view);
@@ -410,7 +422,7 @@ impl Voting {
         }
         tracing::debug!(view, ?routing, "master view timed out");
         // The leader's own nullify vote ends everyone's wait.
-        if routing == Some(Routing::Broadcast) || context.members.is_local(leader) {
+        if routing == Some(Routing::Broadcast) || context.members.leads_view(view) {
             self.send_vote(context, subject, Route::Broadcast);
         }
         let collectors = list_nullify_collectors(context, view);
@@ -433,12 +445,13 @@ impl Voting {
         let VoteSubject::Notarize(proposal @ Proposal { view, .. }) = vote.subject else {
             return;
         };
+        let conditions = self.get_conditions(context);
         // A block is held until the head reaches its height, so a faulty leader must not choose that freely.
         if peer == context.members.schedule.get_leader(view)
             && self.is_in_window(view)
             && block.height <= context.head.compute_max_height(view)
             && block.hash() == proposal.block_hash
-            && (self.pacemaker).handle_proposal(view, context.now.monotonic_ms)
+            && (self.pacemaker).handle_proposal(view, &block, conditions, context.now.monotonic_ms)
         {
             context.record_block_step("proposal_received", &block);
             let collectors = select_site_collectors(context, view, collectors.into_iter());

@@ -1,7 +1,5 @@
 //! Hostile members and clients.
 
-use std::time::Duration;
-
 use rubicon_client::proto::PaymentStatus;
 use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, run_scenario};
@@ -15,28 +13,6 @@ use crate::{
     mock_collator::MockCollator,
     wait_for_answer,
 };
-
-/// known-22: a leader that stays just within the timeouts keeps its term.
-#[test]
-#[should_panic(expected = "a slow leader delays finality by over a tick")]
-fn leader_that_delays_every_block_is_replaced() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        let leader = cluster.get_node(cluster.find_leader().unwrap()).unwrap();
-        let is_on_time =
-            || cluster.runtime.now_ms() < get_header(cluster, SOURCE).chain_time_ms + TICK_MS;
-        cluster
-            .wait_until("a block is final within its tick", 2_000, is_on_time)
-            .await;
-        leader.network.set_send_delay(Duration::from_millis(400));
-        cluster.sleep_ms(2 * TICK_MS).await;
-        assert!(
-            poll_until(cluster, 8_000, is_on_time).await,
-            "a slow leader delays finality by over a tick for 8 s"
-        );
-        leader.network.set_send_delay(Duration::ZERO);
-    });
-}
 
 /// known-21: a process queries one unlisted dialer at a time, and each address gets a turn.
 #[test]

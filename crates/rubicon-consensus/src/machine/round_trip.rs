@@ -1,0 +1,28 @@
+//! The one estimate of the network's delay, from which every timeout takes its allowance.
+
+/// Bounds every allowance.
+pub(super) const MAX_ALLOWANCE_MS: u64 = 3_000;
+
+/// A validator samples the round trip that completes a quorum, and a follower that to its provider.
+/// A sample includes the peer's CPU load.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct RoundTripEstimator {
+    estimate_ms: Option<u64>,
+}
+
+impl RoundTripEstimator {
+    /// The estimate rises at once, and decays slowly.
+    pub fn record_sample(&mut self, round_trip_ms: u64) {
+        let decayed_ms = self.estimate_ms.unwrap_or(0) * 3 / 4;
+        self.estimate_ms = Some(round_trip_ms.max(decayed_ms));
+    }
+
+    pub fn has_sample(self) -> bool {
+        self.estimate_ms.is_some()
+    }
+
+    /// The time that `round_trip_count` round trips add to a timeout.
+    pub fn get_allowance_ms(self, round_trip_count: u64) -> u64 {
+        (round_trip_count * self.estimate_ms.unwrap_or(0)).min(MAX_ALLOWANCE_MS)
+    }
+}

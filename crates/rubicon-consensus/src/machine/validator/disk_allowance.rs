@@ -1,0 +1,67 @@
+//! How much slow disks add to the leader timeouts. Probes do not measure them.
+
+use rubicon_types::MonotonicMs;
+
+/// A proposal, a notarize vote and a finalize vote each wait for a sync, which can queue behind another.
+const VOTE_DELAY_FACTOR: u64 = 6;
+/// The ordinary timeouts cover a shorter time from a vote to its certificate.
+const MIN_VOTE_DELAY_MS: u64 = 500;
+const MAX_PEER_ALLOWANCE_MS: u64 = 120_000;
+/// The ordinary timeouts cover shorter syncs.
+const MIN_SLOW_SYNC_MS: u64 = 100;
+/// The peers' syncs may be slower than the local ones.
+const SYNC_FACTOR: u64 = 3;
+/// It bounds what one stall of the local disk adds to the replacement of a leader.
+const MAX_LOCAL_ALLOWANCE_MS: u64 = 3_000;
+
+#[derive(Default)]
+pub(super) struct DiskAllowance {
+    /// When the first nullify vote of the current view was due.
+    pub timed_out_at_ms: Option<MonotonicMs>,
+    /// The time from that vote to the nullification, in the last terms since a finalization.
+    /// Several are kept, because an outage makes one of them long.
+    vote_delays_ms: [u64; 3],
+    peer_allowance_ms: u64,
+    /// The durations of the last local syncs.
+    syncs_ms: [u64; 4],
+}
+
+impl DiskAllowance {
+    /// Covers the delays of a quorum's nullify votes, and the local syncs, which show without any failed
+    /// term that all disks are slow.
+    pub fn get_allowance_ms(&self) -> u64 {
+        let slow_syncs_ms =
+            (self.syncs_ms.into_iter()).filter(|&time_ms| time_ms >= MIN_SLOW_SYNC_MS);
+        let local_ms = SYNC_FACTOR * slow_syncs_ms.max().unwrap_or(0);
+        (self.peer_allowance_ms).max(local_ms.min(MAX_LOCAL_ALLOWANCE_MS))
+    }
+
+    pub fn record_sync(&mut self, duration_ms: u64) {
+        self.syncs_ms.rotate_right(1);
+        self.syncs_ms[0] = duration_ms;
+    }
+
+    /// Forgets the peers' delays. Call it when the network explains them.
+    pub fn discard_vote_delays(&mut self) {
+        *self = Self {
+            syncs_ms: self.syncs_ms,
+            ..Self::default()
+        };
+    }
+
+    /// A block is final `latency_ms` after its proposal.
+    pub fn handle_finalization(&mut self, latency_ms: u64) {
+        let allowance_ms = self.peer_allowance_ms;
+        self.peer_allowance_ms = (4 * latency_ms).clamp(allowance_ms / 2, allowance_ms);
+        self.vote_delays_ms.fill(0);
+    }
+
+    pub fn handle_nullification(&mut self, now_ms: MonotonicMs) {
+        self.vote_delays_ms.rotate_right(1);
+        self.vote_delays_ms[0] = self.timed_out_at_ms.map_or(0, |time_ms| now_ms - time_ms);
+        if let Some(delay_ms @ MIN_VOTE_DELAY_MS..) = self.vote_delays_ms.into_iter().min() {
+            self.peer_allowance_ms =
+                (VOTE_DELAY_FACTOR * delay_ms).clamp(self.peer_allowance_ms, MAX_PEER_ALLOWANCE_MS);
+        }
+    }
+}

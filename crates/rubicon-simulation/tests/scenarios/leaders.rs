@@ -1,0 +1,129 @@
+//! Master leaders that are slow, silent or in a lost site.
+
+use std::{ops::Range, time::Duration};
+
+use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
+use rubicon_types::{NodeId, TICK_MS};
+
+use crate::{SOURCE, get_header, known_issues::poll_until, warm_up};
+
+/// Records the blocks around `fault`, which takes `lost_nodes` away. Returns them with its period.
+async fn record_fault(
+    cluster: &Cluster,
+    lost_nodes: &[NodeId],
+    fault: impl Future<Output = ()>,
+    duration_ms: u64,
+) -> (FinalityTimes, Range<u64>) {
+    let mut times = FinalityTimes::default();
+    cluster.record_finality(&mut times, &[], 2_000).await;
+    let start_ms = cluster.runtime.now_ms();
+    futures::join!(
+        fault,
+        cluster.record_finality(&mut times, lost_nodes, duration_ms)
+    );
+    cluster.record_finality(&mut times, &[], 5_000).await;
+    (times, start_ms..start_ms + duration_ms)
+}
+
+#[test]
+fn leader_that_delays_every_block_is_replaced() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let leader = cluster.get_node(cluster.find_leader().unwrap()).unwrap();
+        let is_on_time =
+            || cluster.runtime.now_ms() < get_header(cluster, SOURCE).chain_time_ms + TICK_MS;
+        cluster
+            .wait_until("a block is final within its tick", 2_000, is_on_time)
+            .await;
+        leader.network.set_send_delay(Duration::from_millis(400));
+        cluster.sleep_ms(2 * TICK_MS).await;
+        assert!(
+            poll_until(cluster, 8_000, is_on_time).await,
+            "a slow leader delays finality by over a tick for 8 s"
+        );
+        leader.network.set_send_delay(Duration::ZERO);
+    });
+}
+
+#[test]
+fn silent_leader_delays_no_payment_beyond_1700_ms() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        for offset_ms in [0, 10, 15, 20, 25, 300] {
+            let tick_ms = cluster.runtime.now_ms().next_multiple_of(TICK_MS);
+            // The recording begins 2 s before the fault.
+            (cluster.runtime)
+                .sleep_until_ms(tick_ms + 400 + offset_ms)
+                .await;
+            let leader = [cluster.find_leader().unwrap()];
+            let fault = cluster.inject_fault(&leader, Fault::Pause, 3_000);
+            let (times, period_ms) = record_fault(cluster, &[], fault, 3_000).await;
+            let finality_ms = times.list_finality_times(&period_ms).get_percentile_ms(100);
+            assert!(
+                finality_ms <= 500,
+                "{finality_ms} ms after a pause at {offset_ms} ms"
+            );
+        }
+    });
+}
+
+#[test]
+fn loss_of_the_leaders_region_leaves_no_gap_over_3_s() {
+    let parameters = ChainParameters {
+        shard_count: 5,
+        validator_count: 10,
+        committee_size: 10,
+        site_round_trips_ms: ChainParameters::create_world_sites(),
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        for _ in 0..3 {
+            cluster.sleep_ms(10_000).await;
+            let site = cluster.chain.get_site(cluster.find_leader().unwrap());
+            let (lost_nodes, fault) = (
+                cluster.chain.list_site_nodes(site),
+                cluster.cut_off_site(site, 10_000),
+            );
+            let (times, period_ms) = record_fault(cluster, &lost_nodes, fault, 10_000).await;
+            let gap_ms = times.list_gaps(&period_ms).get_percentile_ms(100);
+            assert!(gap_ms <= 3_000, "a gap of {gap_ms} ms without site {site}");
+            let finality_ms = times.list_finality_times(&period_ms).get_percentile_ms(50);
+            assert!(
+                finality_ms <= 700,
+                "a median of {finality_ms} ms without site {site}"
+            );
+        }
+    });
+}
+
+/// Site 0 has two validators, and the others one each, so the returning site completes the quorum.
+#[test]
+fn blocks_resume_within_five_seconds_when_a_partition_moves_between_sites() {
+    let parameters = ChainParameters {
+        shard_count: 3,
+        site_round_trips_ms: vec![vec![2, 80, 120], vec![80, 2, 180], vec![120, 180, 2]],
+        ..ChainParameters::default()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(10, 20_000).await;
+        let mut times = FinalityTimes::default();
+        let mut gaps_ms = Vec::new();
+        for round in 0..12 {
+            let (site, start_ms) = (1 + round % 2, cluster.runtime.now_ms());
+            let (lost_nodes, duration_ms) = (
+                cluster.chain.list_site_nodes(site),
+                10_000 + 50 * round as u64,
+            );
+            futures::join!(
+                cluster.cut_off_site(site, duration_ms),
+                cluster.record_finality(&mut times, &lost_nodes, duration_ms)
+            );
+            let period_ms = start_ms..cluster.runtime.now_ms();
+            let state = cluster.get_master_state();
+            assert!((state.shards.iter()).all(|entry| entry.header.chain_time_ms > start_ms));
+            gaps_ms.push(times.list_gaps(&period_ms).get_percentile_ms(100));
+        }
+        assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 5_000), "{gaps_ms:?}");
+    });
+}
