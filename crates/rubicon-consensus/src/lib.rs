@@ -58,7 +58,6 @@ pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_e
 pub use handle::{Certifier, MasterChain, Voter};
 pub use history::{StoredHeights, read_stored_blocks};
 use known_epochs::KnownEpochs;
-pub use machine::ACKNOWLEDGEMENT_DELAY_MS;
 use machine::Event;
 use mailbox::Mailbox;
 use record::{MASTER_SHARD, RecordKind, read_record};

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::TICK_MS;
 
 /// A healthy master chain has a block in every tick, so a longer gap between blocks is a stall.
-const MAX_LIVE_GAP_MS: u64 = 1000;
+pub(crate) const MAX_LIVE_GAP_MS: u64 = 1000;
 
 /// What a stall adds. It is not zero, so that timeouts still expire on a persistently slow chain.
 const STALL_INCREMENT_MS: u64 = TICK_MS / 2;

@@ -9,38 +9,12 @@ use rubicon_types::{
 
 use crate::{
     BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
-    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TickVote, TickVoteBundle,
+    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TIMING, TickVote,
+    TickVoteBundle,
     state::check_extension,
     statement_pool::StatementPool,
     tick_vote_pool::{MAX_RECENT_BLOCKS, TickVotePool},
 };
-
-/// How long after a tick the leader proposes if it has too few shards to tell who is late.
-pub const PROPOSAL_DEADLINE_MS: u64 = 150;
-
-/// How long it waits at most, when most shards are late. A shard block may name the height of this
-/// proposal as its `master_ref`, and is then stored only after it, so the limit prevents a deadlock.
-const MAX_PROPOSAL_DEADLINE_MS: u64 = 650;
-/// The longest time from a block to the proposal of its child. Validators' timeouts rely on it.
-pub const MAX_BLOCK_GAP_MS: u64 = TICK_MS + PROPOSAL_DEADLINE_MS;
-/// Once three quarters of the awaited shards are in, it waits for the rest twice as long as their
-/// arrivals were spread, within these bounds.
-const MIN_STRAGGLER_TIMEOUT_MS: u64 = 20;
-const MAX_STRAGGLER_TIMEOUT_MS: u64 = 60;
-/// The time between blocks of one tick while further stragglers are expected.
-const FOLLOW_UP_INTERVAL_MS: u64 = 80;
-
-/// The minimum time between any two blocks.
-const MIN_BLOCK_INTERVAL_MS: u64 = 20;
-
-/// How long the end of an epoch waits for the statements of the members that it does not need.
-const EPOCH_END_DELAY_MS: u64 = TICK_MS;
-
-/// The latest time after a tick at which it is proposed, to be final before the next tick.
-const MAX_EPOCH_END_OFFSET_MS: u64 = 400;
-
-/// How long it waits at most for a master block that leaves no shard block unfinalized.
-const EPOCH_END_TIMEOUT_MS: u64 = 8 * TICK_MS;
 
 /// The limit on one shard's pending certificates. Those at the lowest heights are kept.
 const MAX_PENDING_PER_SHARD: usize = 32;
@@ -303,16 +277,16 @@ impl Mempool {
             (true, true) if awaited_count == 0 => tick_ms,
             (true, false) if awaited_count + backlogged_count == 0 => tick_ms,
             (_, true) => compute_deadline_ms(tick_ms, awaited_count, arrivals_ms),
-            (true, false) => parent_time_ms + FOLLOW_UP_INTERVAL_MS,
-            (false, false) => tick_ms + TICK_MS + PROPOSAL_DEADLINE_MS,
+            (true, false) => parent_time_ms + TIMING.follow_up_interval_ms,
+            (false, false) => tick_ms + TICK_MS + TIMING.proposal_deadline_ms,
         };
         let failover_ms = self
             .find_failover_time_ms(parent)
-            .max(parent.time_ms + FOLLOW_UP_INTERVAL_MS);
+            .max(parent.time_ms + TIMING.follow_up_interval_ms);
         scheduled_ms
             .min(failover_ms)
-            .min(parent_time_ms + MAX_BLOCK_GAP_MS)
-            .max(parent_time_ms + MIN_BLOCK_INTERVAL_MS)
+            .min(parent_time_ms + TIMING.max_block_gap_ms)
+            .max(parent_time_ms + TIMING.min_block_interval_ms)
     }
 
     /// Builds the child of `parent`, and the state after it. `parent` must not have ended the epoch.
@@ -401,9 +375,9 @@ impl Mempool {
             let tip = last.map_or(&entry.header, |last| &last.header);
             (tick_ms.saturating_sub(2 * TICK_MS)..tick_ms).contains(&tip.chain_time_ms)
         };
-        elapsed_ms >= EPOCH_END_TIMEOUT_MS
-            || (elapsed_ms >= EPOCH_END_DELAY_MS
-                && now_ms <= tick_ms + MAX_EPOCH_END_OFFSET_MS
+        elapsed_ms >= TIMING.epoch_end_timeout_ms
+            || (elapsed_ms >= TIMING.epoch_end_delay_ms
+                && now_ms <= tick_ms + TIMING.max_epoch_end_offset_ms
                 && !parent.shards.iter().any(is_awaited))
     }
 
@@ -481,7 +455,7 @@ fn can_become_final(header: &Header, final_height: u64, final_hash: Hash) -> boo
 /// Whether the chain has a block for the tick at `tick_ms`, or a later one. A block that only has the
 /// stragglers of an earlier tick does not count, or each late tick would split the next.
 fn has_block_of_tick(state: &MasterState, time_ms: u64, tick_ms: u64) -> bool {
-    time_ms >= tick_ms + PROPOSAL_DEADLINE_MS
+    time_ms >= tick_ms + TIMING.proposal_deadline_ms
         || (time_ms >= tick_ms
             && (state.shards.iter()).any(|entry| entry.header.chain_time_ms >= tick_ms))
 }
@@ -491,15 +465,17 @@ fn has_block_of_tick(state: &MasterState, time_ms: u64, tick_ms: u64) -> bool {
 /// every shard wait for a slow one (`journal/isolation.md`).
 fn compute_deadline_ms(tick_ms: u64, awaited_count: usize, mut arrivals_ms: Vec<u64>) -> u64 {
     let Some(majority_index) = ((arrivals_ms.len() + awaited_count) * 3 / 4).checked_sub(1) else {
-        return tick_ms + PROPOSAL_DEADLINE_MS;
+        return tick_ms + TIMING.proposal_deadline_ms;
     };
-    let latest_ms = tick_ms + MAX_PROPOSAL_DEADLINE_MS;
+    let latest_ms = tick_ms + TIMING.max_proposal_deadline_ms;
     arrivals_ms.sort_unstable();
     arrivals_ms
         .get(majority_index)
         .map_or(latest_ms, |majority_ms| {
-            let timeout_ms = (2 * (majority_ms - arrivals_ms[0]))
-                .clamp(MIN_STRAGGLER_TIMEOUT_MS, MAX_STRAGGLER_TIMEOUT_MS);
+            let timeout_ms = (2 * (majority_ms - arrivals_ms[0])).clamp(
+                TIMING.min_straggler_timeout_ms,
+                TIMING.max_straggler_timeout_ms,
+            );
             (majority_ms + timeout_ms).clamp(tick_ms, latest_ms)
         })
 }

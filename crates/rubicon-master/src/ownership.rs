@@ -44,7 +44,7 @@ pub(crate) const FAILOVER_VOTE_VERSION: u32 = 3;
 
 /// The least timeout of an owner against which the verifiers have not voted. It outlasts the
 /// inclusion duty, so a leader that omits the owner's blocks is replaced first.
-const UNCERTIFIED_TIMEOUT_MS: u64 = 5 * TICK_MS + FINALITY_JITTER_MS;
+pub(crate) const UNCERTIFIED_TIMEOUT_MS: u64 = 5 * TICK_MS + FINALITY_JITTER_MS;
 
 /// The timeout before a shard's first block, while its processes load the genesis state.
 const FIRST_BLOCK_TIMEOUT_MS: u64 = 8 * TICK_MS;

@@ -4,13 +4,7 @@ use std::collections::BTreeMap;
 
 use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS};
 
-use crate::{BlockHashes, MasterState};
-
-/// Once three quarters of the running shards are stored, the vote waits this long for each next one.
-/// Each further vote of a tick waits this much longer, because every vote costs the leader CPU time.
-const STRAGGLER_TIMEOUT_MS: u64 = 25;
-/// No stored block waits longer than this for its vote.
-const MAX_VOTE_DELAY_MS: u64 = 150;
+use crate::{BlockHashes, MasterState, TIMING};
 
 /// The newest block that a process has verified and stored in each shard.
 #[derive(Debug, Default)]
@@ -48,7 +42,7 @@ impl StoredBlocks {
         let stored_count = count_shards(tick_ms);
         let vote = self.pending_vote.get_or_insert(PendingVote {
             send_at_ms: MonotonicMs::ZERO,
-            deadline_ms: now_ms + MAX_VOTE_DELAY_MS,
+            deadline_ms: now_ms + TIMING.max_vote_delay_ms,
             has_most_shards: false,
             is_complete: false,
         });
@@ -56,7 +50,7 @@ impl StoredBlocks {
         if stored_count == running_count {
             self.partial_vote_count = 0;
         }
-        let timeout_ms = STRAGGLER_TIMEOUT_MS * (1 + self.partial_vote_count);
+        let timeout_ms = TIMING.vote_straggler_timeout_ms * (1 + self.partial_vote_count);
         vote.is_complete = stored_count == running_count;
         vote.send_at_ms = match (vote.is_complete, vote.has_most_shards) {
             (true, _) => now_ms,

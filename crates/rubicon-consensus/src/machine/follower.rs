@@ -9,7 +9,9 @@ use std::{
     sync::Arc,
 };
 
-use rubicon_master::{FinalMasterBlock, Finality, MasterBlock, QuorumCertificate, VoteSubject};
+use rubicon_master::{
+    FinalMasterBlock, Finality, MasterBlock, QuorumCertificate, TIMING, VoteSubject,
+};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MonotonicMs, NodeId, TICK_MS, decode};
@@ -20,7 +22,7 @@ use super::{
     context::Context,
     event::{Event, UpdatePurpose, VerifiedBlock},
     final_chain::{FinalChain, verify_block},
-    subscription::{Subscription, UPDATE_TIMEOUT_MS},
+    subscription::Subscription,
 };
 use crate::{
     message::LeaderMessage,
@@ -189,7 +191,7 @@ impl Follower {
             }
             let is_accepted = chain.observe_block(context, verified.proven);
             if is_accepted && let Some(provider) = context.members.find_validator(origin) {
-                self.gap_deadline_ms = Some(context.schedule_timeout(UPDATE_TIMEOUT_MS));
+                self.gap_deadline_ms = Some(context.schedule_timeout(TIMING.update_timeout_ms));
                 request_update(context, provider, UpdatePurpose::Gap);
             }
             is_accepted

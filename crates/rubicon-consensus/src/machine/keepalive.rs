@@ -3,12 +3,11 @@
 
 use std::collections::VecDeque;
 
+use rubicon_master::TIMING;
 use rubicon_types::{MonotonicMs, TICK_MS};
 
 use super::{action::Action, context::Context};
 
-/// The time between two keepalives to one validator. They are spread over its ticks.
-const KEEPALIVE_INTERVAL_MS: u64 = 10_000;
 /// The unreachable ones among this many upcoming leaders are dialed each tick, because the network
 /// forgets a failure after 2 s.
 const REDIALED_LEADER_COUNT: usize = 6;
@@ -31,10 +30,10 @@ impl Keepalive {
         let list_leaders = || members.schedule.list_next_leaders(context.get_view());
         if self.pending_validators.is_empty() && now_ms >= self.next_round_at_ms {
             self.pending_validators = list_leaders().collect();
-            self.next_round_at_ms = now_ms + KEEPALIVE_INTERVAL_MS;
+            self.next_round_at_ms = now_ms + TIMING.keepalive_interval_ms;
         }
         let batch_size = (members.validator_nodes.len())
-            .div_ceil((KEEPALIVE_INTERVAL_MS / TICK_MS) as usize)
+            .div_ceil((TIMING.keepalive_interval_ms / TICK_MS) as usize)
             .min(self.pending_validators.len());
         let failed_leaders = (list_leaders().take(REDIALED_LEADER_COUNT))
             .filter(|&leader| !context.is_reachable(leader));

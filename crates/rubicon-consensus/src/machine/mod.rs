@@ -59,7 +59,6 @@ use keepalive::Keepalive;
 pub(crate) use rejoin::{MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, VotingStatus};
 use submitter::Submitter;
 use validator::Validator;
-pub use voter::ACKNOWLEDGEMENT_DELAY_MS;
 use voter::Voter;
 
 /// One process's part in the master chain.

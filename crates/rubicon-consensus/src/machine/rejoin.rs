@@ -7,15 +7,10 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::{MasterBlock, QuorumCertificate, VoteSubject, compute_quorum};
+use rubicon_master::{MasterBlock, QuorumCertificate, TIMING, VoteSubject, compute_quorum};
 
 use super::guard::{VoteFloors, VoteGuard};
 use crate::{message::PeerReport, schedule::Schedule};
-
-/// Longer than a leader change, so that it suggests that the others lack a quorum.
-const STALL_TIMEOUT_MS: u64 = 1_500;
-/// Applies instead while a quorum of the others claims to vote, which a faulty one may not do.
-const QUORUM_STALL_TIMEOUT_MS: u64 = 5_000;
 
 /// The number of each peer's latest votes that a validator keeps for that peer's next recovery query.
 pub(crate) const MAX_REMEMBERED_VOTES: usize = 8;
@@ -143,8 +138,8 @@ impl RecoveryQuery {
     pub fn is_stalled(&self, validator_count: usize) -> bool {
         let quorum = compute_quorum(validator_count);
         let timeout_ms = match self.count_reports(|report| report.is_voting) < quorum {
-            true => STALL_TIMEOUT_MS,
-            false => QUORUM_STALL_TIMEOUT_MS,
+            true => TIMING.stall_timeout_ms,
+            false => TIMING.quorum_stall_timeout_ms,
         };
         let stalled_count = self.count_reports(|report| report.stalled_ms >= timeout_ms);
         self.reports.is_empty() || stalled_count > validator_count - quorum

@@ -1,7 +1,6 @@
 //! The one estimate of the network's delay, from which every timeout takes its allowance.
 
-/// Bounds every allowance.
-pub(super) const MAX_ALLOWANCE_MS: u64 = 3_000;
+use rubicon_master::TIMING;
 
 /// A validator samples the round trip that completes a quorum, and a follower that to its provider.
 /// A sample includes the peer's CPU load.
@@ -23,6 +22,6 @@ impl RoundTripEstimator {
 
     /// The time that `round_trip_count` round trips add to a timeout.
     pub fn get_allowance_ms(self, round_trip_count: u64) -> u64 {
-        (round_trip_count * self.estimate_ms.unwrap_or(0)).min(MAX_ALLOWANCE_MS)
+        (round_trip_count * self.estimate_ms.unwrap_or(0)).min(TIMING.max_round_trip_allowance_ms)
     }
 }

@@ -1,6 +1,7 @@
 //! Which validator a follower subscribes to: its preferred provider, or a substitute while that one fails.
 
-use rubicon_types::{Hash, MonotonicMs, Role, TICK_MS};
+use rubicon_master::TIMING;
+use rubicon_types::{Hash, MonotonicMs, Role};
 
 use super::{
     catch_up::request_update, context::Context, event::UpdatePurpose, final_chain::FinalChain,
@@ -8,13 +9,7 @@ use super::{
 use crate::message::SUBSCRIPTION_DURATION_MS;
 
 const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
-/// Without a new block for this long, the follower polls another validator.
-const PROVIDER_TIMEOUT_MS: u64 = TICK_MS + 100;
 const CHECK_INTERVAL_MS: u64 = 100;
-/// How long a follower waits for an update. A later response still advances the head.
-pub(super) const UPDATE_TIMEOUT_MS: u64 = 300;
-/// Allows for a slow link or a loaded provider when the response may hold a checkpoint.
-const SYNC_TIMEOUT_MS: u64 = 1_000;
 
 /// All times are on the monotonic clock.
 pub(super) struct Subscription {
@@ -116,13 +111,13 @@ impl Subscription {
             (Attempt::Substitution(candidate), true) => {
                 tracing::debug!(self.provider, candidate, "master provider replaced");
                 self.provider = candidate;
-                self.poll_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
+                self.poll_at_ms = context.now.monotonic_ms + TIMING.provider_timeout_ms / 2;
             }
             (Attempt::Poll(candidate), true) if context.get_height() > self.height => {
                 self.start_attempt(context, chain, Attempt::Substitution(candidate));
             }
             (Attempt::Poll(_), true) => {
-                self.poll_at_ms = context.now.monotonic_ms + PROVIDER_TIMEOUT_MS / 2;
+                self.poll_at_ms = context.now.monotonic_ms + TIMING.provider_timeout_ms / 2;
             }
             (Attempt::Substitution(_) | Attempt::Poll(_), false) => {
                 self.renew_at_ms = MonotonicMs::ZERO
@@ -141,7 +136,8 @@ impl Subscription {
         if context.get_height() > self.height {
             (self.height, self.progress_at_ms) = (context.get_height(), now_ms);
         }
-        let is_silent = now_ms >= (self.progress_at_ms + PROVIDER_TIMEOUT_MS).max(self.poll_at_ms);
+        let is_silent =
+            now_ms >= (self.progress_at_ms + TIMING.provider_timeout_ms).max(self.poll_at_ms);
         if !context.is_reachable(self.provider) {
             self.ask_substitute(context, chain, Attempt::Substitution);
         } else if is_silent {
@@ -171,10 +167,9 @@ impl Subscription {
             Attempt::Substitution(candidate) | Attempt::Poll(candidate) => candidate,
         };
         let timeout_ms = match chain.is_synced() && context.is_clock_set {
-            true => {
-                (UPDATE_TIMEOUT_MS + context.round_trip.get_allowance_ms(1)).min(SYNC_TIMEOUT_MS)
-            }
-            false => SYNC_TIMEOUT_MS,
+            true => (TIMING.update_timeout_ms + context.round_trip.get_allowance_ms(1))
+                .min(TIMING.sync_timeout_ms),
+            false => TIMING.sync_timeout_ms,
         };
         (self.attempt, self.deadline_ms) = (Some(attempt), context.schedule_timeout(timeout_ms));
         self.attempt_count += 1;

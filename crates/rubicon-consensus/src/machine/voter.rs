@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use rubicon_master::{BlockHashes, Committees, StoredBlocks, TickVote, VoteSigner};
+use rubicon_master::{BlockHashes, Committees, StoredBlocks, TIMING, TickVote, VoteSigner};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{Epoch, Header, NodeId, Role, ShardId, decode, encode};
@@ -19,10 +19,6 @@ use super::{
     routing::{Recipients, list_proposers},
 };
 use crate::message::{Acknowledgement, StoredBlockReport, TickMessage};
-
-/// How long after its tick a block is acknowledged. Most are final by then and need no signature of
-/// their own, and the owner of any other still has a certificate before the next tick.
-pub const ACKNOWLEDGEMENT_DELAY_MS: u64 = 400;
 
 pub(super) struct Voter {
     signer: VoteSigner,
@@ -46,7 +42,7 @@ struct UnacknowledgedBlock {
 
 impl UnacknowledgedBlock {
     fn get_due_time_ms(&self) -> u64 {
-        self.header.chain_time_ms.min(self.stored_at_ms) + ACKNOWLEDGEMENT_DELAY_MS
+        self.header.chain_time_ms.min(self.stored_at_ms) + TIMING.acknowledgement_delay_ms
     }
 
     fn sign_acknowledgement(self, signer: &VoteSigner) -> (NodeId, Bytes) {

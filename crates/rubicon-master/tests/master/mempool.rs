@@ -1,4 +1,4 @@
-use rubicon_master::{Mempool, PROPOSAL_DEADLINE_MS};
+use rubicon_master::{Mempool, TIMING};
 use rubicon_types::{Hash, Header, ShardId, TICK_MS};
 
 use crate::fixture::{CERTIFICATION_MS, Chain, attach_placeholder, create_child};
@@ -101,7 +101,7 @@ fn leader_does_not_wait_for_backlogged_shards_once_three_quarters_are_in() {
 #[test]
 fn tick_without_certificates_has_an_empty_block() {
     let mut chain = Chain::start(2);
-    let expected_ms = CERTIFICATION_MS + PROPOSAL_DEADLINE_MS;
+    let expected_ms = CERTIFICATION_MS + TIMING.proposal_deadline_ms;
     assert_eq!(run_tick(&mut chain, &[]), [(expected_ms, 0)]);
 }
 

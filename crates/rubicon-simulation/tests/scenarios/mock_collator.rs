@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_consensus::{ACKNOWLEDGEMENT_DELAY_MS, Acknowledgement};
+use rubicon_consensus::Acknowledgement;
 use rubicon_engine::{BlockInputs, InboundQueue, Segment};
 use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment, encode_payments};
-use rubicon_master::{CertifiedHeader, Committees, VoteCollector};
+use rubicon_master::{CertifiedHeader, Committees, TIMING, VoteCollector};
 use rubicon_network::{Channel, Network};
 use rubicon_replica::protocol::{Proposal, QueueAnnouncement};
 use rubicon_simulation::Cluster;
@@ -70,7 +70,7 @@ impl<'a> MockCollator<'a> {
         let tick_ms = (self.cluster.runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         self.cluster
             .runtime
-            .sleep_until_ms(tick_ms + ACKNOWLEDGEMENT_DELAY_MS)
+            .sleep_until_ms(tick_ms + TIMING.acknowledgement_delay_ms)
             .await;
         let parent = get_header(self.cluster, SOURCE);
         Proposal {

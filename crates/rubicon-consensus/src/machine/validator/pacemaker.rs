@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_master::{MAX_BLOCK_GAP_MS, MasterBlock};
+use rubicon_master::{MasterBlock, TIMING};
 use rubicon_types::MonotonicMs;
 
 use super::disk_allowance::DiskAllowance;
@@ -15,14 +15,8 @@ use crate::{
     schedule::{TERM_LENGTH, compute_term_start},
 };
 
-/// From the time at which a proposal is due to its arrival.
-const PROPOSAL_MARGIN_MS: u64 = 250;
 const PROPOSAL_ROUND_TRIPS: u64 = 2;
-/// What its finalization may take beyond that.
-const FINALIZATION_MARGIN_MS: u64 = 200;
 const FINALIZATION_ROUND_TRIPS: u64 = 4;
-/// Replaces the timeout of a proposal while the leader is suspected.
-const SUSPECT_TIMEOUT_MS: u64 = 30;
 /// Suspicion is ignored after this many terms without a finalization, in case it is wrong.
 const MAX_SKIPPED_TERMS: u64 = 16;
 
@@ -34,7 +28,6 @@ const FINALIZATION_SCORE: u64 = 2;
 const SCORE_PER_FACTOR: u64 = 4 * FAILURE_SCORE;
 const MAX_MARGIN_FACTOR: u64 = 4;
 
-const RETRY_INTERVAL_MS: u64 = 200;
 const RETRY_ROUND_TRIPS: u64 = 2;
 /// The first attempt, counted from 0, at which a nullify vote goes to every validator.
 const FIRST_BROADCAST_ATTEMPT: u64 = 4;
@@ -207,7 +200,7 @@ impl Pacemaker {
         let voted_at_ms = (conditions.voted_tick)
             .filter(|&(tick_ms, at_ms)| tick_ms > parent.tick_ms && at_ms > parent.arrived_at_ms)
             .map_or(MonotonicMs::MAX, |(_, voted_at_ms)| voted_at_ms);
-        (voted_at_ms.min(parent.arrived_at_ms + MAX_BLOCK_GAP_MS))
+        (voted_at_ms.min(parent.arrived_at_ms + TIMING.max_block_gap_ms))
             .max(self.progress_at_ms.max(self.entered_at_ms))
     }
 
@@ -225,14 +218,14 @@ impl Pacemaker {
         let (start_ms, margin_ms, round_trip_count) = match oldest_proposal {
             Some((_, times)) => (
                 times.started_at_ms.max(self.progress_at_ms),
-                PROPOSAL_MARGIN_MS + FINALIZATION_MARGIN_MS,
+                TIMING.proposal_margin_ms + TIMING.finalization_margin_ms,
                 PROPOSAL_ROUND_TRIPS + FINALIZATION_ROUND_TRIPS,
             ),
             // No slower network makes a failed leader propose.
-            None if is_suspected => return self.progress_at_ms + SUSPECT_TIMEOUT_MS,
+            None if is_suspected => return self.progress_at_ms + TIMING.suspect_timeout_ms,
             None => (
                 self.get_due_time_ms(conditions),
-                PROPOSAL_MARGIN_MS,
+                TIMING.proposal_margin_ms,
                 PROPOSAL_ROUND_TRIPS,
             ),
         };
@@ -258,7 +251,7 @@ impl Pacemaker {
         self.attempt_count += 1;
         self.disk.timed_out_at_ms.get_or_insert(now_ms);
         let allowance_ms = conditions.round_trip.get_allowance_ms(RETRY_ROUND_TRIPS);
-        self.retry_at_ms = now_ms + RETRY_INTERVAL_MS + allowance_ms;
+        self.retry_at_ms = now_ms + TIMING.nullify_interval_ms + allowance_ms;
         Some(match is_broadcast {
             true => Routing::Broadcast,
             false => Routing::Collectors,

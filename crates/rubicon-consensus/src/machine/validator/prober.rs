@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use rubicon_master::TIMING;
 use rubicon_types::{MonotonicMs, compute_quorum};
 
 use crate::machine::{
@@ -10,13 +11,10 @@ use crate::machine::{
     catch_up::request_update,
     context::Context,
     event::{ProbeResult, UpdatePurpose},
-    round_trip::MAX_ALLOWANCE_MS,
 };
 
 const PROBED_LEADER_COUNT: usize = 6;
-const PROBE_INTERVAL_MS: u64 = 500;
 const COMPARISON_INTERVAL_MS: u64 = 1_000;
-const PROBE_TIMEOUT_MS: u64 = 400;
 /// The probed validators may be further away than a quorum.
 const PROBE_ROUND_TRIPS: u64 = 2;
 
@@ -80,7 +78,7 @@ impl Prober {
         if !self.is_probing && context.poll_deadline(self.probe_at_ms) {
             self.is_probing = true;
             self.recent_voters.clear();
-            self.probe_at_ms = context.now.monotonic_ms + PROBE_INTERVAL_MS;
+            self.probe_at_ms = context.now.monotonic_ms + TIMING.probe_interval_ms;
             let members = &context.members;
             let leaders = (members.schedule.list_next_leaders(context.get_view()))
                 .filter(|&leader| !members.is_local(leader))
@@ -89,8 +87,8 @@ impl Prober {
             // Only an answer measures the delay, so the timeout doubles until enough arrive.
             let backoff_ms = u64::from(self.is_timeout_too_short) * 2 * self.timeout_ms;
             self.timeout_ms = backoff_ms.clamp(
-                PROBE_TIMEOUT_MS + context.round_trip.get_allowance_ms(PROBE_ROUND_TRIPS),
-                PROBE_TIMEOUT_MS + MAX_ALLOWANCE_MS,
+                TIMING.probe_timeout_ms + context.round_trip.get_allowance_ms(PROBE_ROUND_TRIPS),
+                TIMING.probe_timeout_ms + TIMING.max_round_trip_allowance_ms,
             );
             context.push_action(ConsensusAction::ProbeLeaders {
                 leaders,

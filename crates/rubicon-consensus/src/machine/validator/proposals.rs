@@ -7,7 +7,8 @@ use std::{
 };
 
 use rubicon_master::{
-    FinalMasterBlock, Finality, MasterBlock, MasterState, Proposal, QuorumCertificate, VoteSubject,
+    FinalMasterBlock, Finality, MasterBlock, MasterState, Proposal, QuorumCertificate, TIMING,
+    VoteSubject,
 };
 use rubicon_network::MAX_CONTROL_MESSAGE_BYTES;
 use rubicon_types::{Hash, MonotonicMs};
@@ -21,10 +22,6 @@ use crate::{
     schedule::compute_next_term_start,
 };
 
-/// How long a missing block may still be in transit from the leader, and the delay after a failed fetch.
-const FETCH_DELAY_MS: u64 = 30;
-/// How long a fetch runs before another peer is asked. A later response is still used.
-const FETCH_RETRY_MS: u64 = 330;
 /// The limit on the encoded size of all unverified proposals. It covers the current view, the two
 /// adjacent views, and the first view of the next term.
 const MAX_UNVERIFIED_BYTES: usize = 4 * MAX_CONTROL_MESSAGE_BYTES;
@@ -136,10 +133,10 @@ impl Proposals {
         let missing_hashes = std::mem::take(&mut self.missing_hashes);
         (self.fetch_times_ms).retain(|hash, _| missing_hashes.contains(hash));
         for hash in missing_hashes {
-            let first_time_ms = context.now.monotonic_ms + FETCH_DELAY_MS;
+            let first_time_ms = context.now.monotonic_ms + TIMING.fetch_delay_ms;
             let time_ms = self.fetch_times_ms.entry(hash).or_insert(first_time_ms);
             if context.poll_deadline(*time_ms) {
-                *time_ms = context.schedule_timeout(FETCH_RETRY_MS);
+                *time_ms = context.schedule_timeout(TIMING.fetch_retry_ms);
                 let peer = context.select_peer(None);
                 context.push_action(ConsensusAction::FetchProposal { peer, hash });
             }
@@ -174,7 +171,7 @@ impl Proposals {
     /// Ends the wait for a peer that has not supplied the block `hash`.
     pub fn schedule_retry(&mut self, context: &Context, hash: Hash) {
         if let Some(time_ms) = self.fetch_times_ms.get_mut(&hash) {
-            *time_ms = (context.now.monotonic_ms + FETCH_DELAY_MS).min(*time_ms);
+            *time_ms = (context.now.monotonic_ms + TIMING.fetch_delay_ms).min(*time_ms);
         }
     }
 

@@ -2,18 +2,11 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{MasterState, Mempool};
+use rubicon_master::{MasterState, Mempool, TIMING};
 use rubicon_types::{Hash, MonotonicMs};
 
-use super::{proposals::Proposals, verification::MAX_TIME_LEAD_MS};
+use super::proposals::Proposals;
 use crate::{machine::context::Context, schedule::compute_term_start};
-
-/// How long a leader waits for the finalization of its epoch's last block before it proposes that again.
-const REPROPOSAL_DELAY_MS: u64 = 200;
-
-/// How long a new leader waits for the finalization of its parent, plus a round trip. After that, only
-/// a child can make the parent final.
-const PARENT_FINALITY_TIMEOUT_MS: u64 = 50;
 
 pub(super) struct Proposer {
     view: u64,
@@ -46,19 +39,19 @@ impl Proposer {
             self.parent = proposals.poll_state(context, self.parent_hash);
         }
         let (parent, now_ms) = (self.parent.as_ref()?, context.now.chain_ms);
-        // A quorum has found the parent at most `MAX_TIME_LEAD_MS` ahead. Beyond that, this clock is wrong.
-        let min_time_ms = parent.time_ms.saturating_sub(MAX_TIME_LEAD_MS);
+        // A quorum has found the parent at most `max_time_lead_ms` ahead. Beyond that, this clock is wrong.
+        let min_time_ms = parent.time_ms.saturating_sub(TIMING.max_time_lead_ms);
         self.parent_time_ms = (self.parent_time_ms.min(now_ms)).clamp(min_time_ms, parent.time_ms);
         let is_first_view = self.view == compute_term_start(self.view);
         let finality_timeout_ms =
-            PARENT_FINALITY_TIMEOUT_MS + context.round_trip.get_allowance_ms(1);
+            TIMING.parent_finality_timeout_ms + context.round_trip.get_allowance_ms(1);
         let is_parent_overdue = is_first_view
             && parent.height > context.get_height()
             && context.poll_deadline(self.requested_at_ms + finality_timeout_ms);
         let has_ended_epoch = parent.config.epoch > context.members.epoch.number();
         let due_ms = match has_ended_epoch {
             true if is_first_view => now_ms,
-            true => self.parent_time_ms + REPROPOSAL_DELAY_MS,
+            true => self.parent_time_ms + TIMING.reproposal_delay_ms,
             false => mempool.get_proposal_time_ms(parent, self.parent_time_ms, now_ms),
         };
         if !is_parent_overdue && !context.poll_chain_time(due_ms) {

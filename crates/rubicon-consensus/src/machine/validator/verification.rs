@@ -2,25 +2,15 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_master::{MasterBlock, MasterState, SyncStatement};
+use rubicon_master::{MasterBlock, MasterState, SyncStatement, TIMING};
 use rubicon_runtime::Priority;
-use rubicon_types::{Hash, ShardId, TICK_MS};
+use rubicon_types::{Hash, ShardId};
 
 use super::{intake::Intake, proposals::Proposals, shard_certificates::verify_certificates};
 use crate::machine::{
     context::Context,
     event::{CallId, ConsensusEvent},
 };
-
-/// A voter waits until a proposal's time is at most this far ahead of its clock.
-pub(super) const MAX_TIME_LEAD_MS: u64 = 1_000;
-/// A voter refuses a proposal whose time is further behind its clock.
-const MAX_TIME_LAG_MS: u64 = 2_000;
-
-/// How long a voter holds a certificate before it refuses proposals that omit its shard.
-const INCLUSION_TIMEOUT_MS: u64 = TICK_MS;
-/// The same for a proposal that also replaces the shard's owner. It covers forwarding to the leader.
-const FAILOVER_INCLUSION_TIMEOUT_MS: u64 = 100;
 
 /// These times grow by this many round trips, because refusing a proposal costs its term.
 const REFUSAL_ROUND_TRIPS: u64 = 8;
@@ -30,7 +20,7 @@ pub(super) struct Verification {
     pub view: u64,
     parent_hash: Hash,
     block_hash: Hash,
-    /// Extends [`MAX_TIME_LAG_MS`], because a proposal waits for its leader's sync.
+    /// Extends `max_time_lag_ms`, because a proposal waits for its leader's sync.
     disk_allowance_ms: u64,
     /// `None` until the block and its parent's state are available.
     transition: Option<Transition>,
@@ -119,7 +109,7 @@ impl Verification {
             && let Some(block) = proposals.get_block(&self.block_hash)
             && let Some(parent) = proposals.poll_state(context, self.parent_hash)
         {
-            let max_lag_ms = MAX_TIME_LAG_MS
+            let max_lag_ms = TIMING.max_time_lag_ms
                 + context
                     .round_trip
                     .get_allowance_ms(REFUSAL_ROUND_TRIPS)
@@ -138,7 +128,10 @@ impl Verification {
         if let Some(reason) = self.job_error.take() {
             return Err(reason);
         }
-        let vote_time_ms = transition.block.time_ms.saturating_sub(MAX_TIME_LEAD_MS);
+        let vote_time_ms = transition
+            .block
+            .time_ms
+            .saturating_sub(TIMING.max_time_lead_ms);
         Ok(job_count == 0 && context.poll_chain_time(vote_time_ms))
     }
 }
@@ -160,7 +153,7 @@ impl Transition {
             ));
         }
         let timeout_ms =
-            INCLUSION_TIMEOUT_MS + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
+            TIMING.inclusion_timeout_ms + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
         let omitted_shards = intake.list_omitted_shards(context, view, &parent, &block, timeout_ms);
         let is_forwarded =
             |&shard: &ShardId| intake.forwarder.has_forwarded(context, shard, timeout_ms);
@@ -193,7 +186,7 @@ impl Transition {
         intake: &Intake,
         view: u64,
     ) -> Result<bool, String> {
-        let timeout_ms = FAILOVER_INCLUSION_TIMEOUT_MS
+        let timeout_ms = TIMING.failover_inclusion_timeout_ms
             + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
         while let Some(&(shard, timeout_at_ms)) = self.failovers.front()
             && context.poll_chain_time(timeout_at_ms)
