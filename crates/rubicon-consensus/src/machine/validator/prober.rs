@@ -70,8 +70,8 @@ impl Prober {
         {
             context.round_trip.record_sample(sample_ms);
         }
-        let round_trip_s = context.round_trip.get_allowance_ms(1) as f64 / 1e3;
-        metrics::gauge!("rubicon_master_round_trip_seconds").set(round_trip_s);
+        let allowance_s = context.round_trip.get_allowance_ms(PROBE_ROUND_TRIPS) as f64 / 1e3;
+        metrics::gauge!("rubicon_master_timeout_slack_seconds").set(allowance_s);
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
