@@ -82,6 +82,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 |---|---|
 | [Log writes](log-writes.md) | How the log writes and syncs |
 | [Archive](archive.md) | Where pruned history is kept |
+| [Two archive copies](two-archive-copies.md) | Why one lost disk loses no history |
 | [Archive checks](archive-checks.md) | Reading the archive back |
 | [Unarchived block repair](unarchived-block-repair.md) | Copying unarchived blocks to a new disk |
 | [Pruning space](pruning-space.md) | The disk space that pruning's copies need |

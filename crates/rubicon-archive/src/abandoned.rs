@@ -121,10 +121,7 @@ impl<A: Application> ArchiveReader<A> {
                 height,
                 "a recovery has abandoned the archived master blocks from this height"
             );
-            let name = format!("{}/{height:012}", format_directory(epoch));
-            self.archive()
-                .create_object(&name, encode_object(&()))
-                .await?;
+            self.archive().write_abandoned_height(epoch, height).await?;
             self.clear_cache();
         }
         Ok(())
@@ -196,6 +193,14 @@ impl<A: Application> ArchiveReader<A> {
 }
 
 impl Archive {
+    /// Makes the recovery `epoch` hide the master blocks from `height` in the earlier directories.
+    pub(crate) async fn write_abandoned_height(&self, epoch: u32, height: u64) -> Result<()> {
+        let name = format!("{}/{height:012}", format_directory(epoch));
+        self.create_object(&name, encode_object(&()))
+            .await
+            .map(drop)
+    }
+
     /// The heights from which the recovery `epoch` hides the master blocks of the earlier directories.
     pub(crate) async fn list_abandoned_heights(&self, epoch: u32) -> Result<Vec<u64>> {
         let names = self.list_objects(&format_directory(epoch)).await?;

@@ -18,7 +18,7 @@ use crate::{
 /// No archiver runs in this epoch, so its directory holds only imported history.
 pub(crate) const IMPORT_EPOCH: u32 = 0;
 
-fn format_trace_stream(shard: ShardId) -> String {
+pub(crate) fn format_trace_stream(shard: ShardId) -> String {
     format!("shard-{shard}/traces")
 }
 

@@ -117,6 +117,19 @@ impl<A: Application> ArchiveReader<A> {
         )
     }
 
+    /// A reader of another copy of the archive. It shares the epochs, but not the start filter.
+    pub(crate) fn clone_for_copy(&self, archive: Archive) -> Self {
+        Self::from_verifier(
+            self.0.application.clone(),
+            archive,
+            self.0.genesis.clone(),
+            self.0.verifier.clone(),
+            self.0.damage_policy,
+            ObjectEnds::default(),
+            SharedFilter::default(),
+        )
+    }
+
     pub(crate) fn set_start_filter(&self, filter: Arc<crate::history::StartFilter>) {
         self.0.start_filter.get_or_init(|| filter);
     }

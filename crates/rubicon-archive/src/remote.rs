@@ -1,4 +1,4 @@
-//! Access to the archive through the archivers, for an indexer that cannot open it.
+//! Access to the archive through the archivers, for an indexer that cannot open it, or an archiver of another copy.
 
 use std::{sync::Arc, time::Duration};
 
@@ -31,7 +31,7 @@ enum ObjectRequest {
 
 pub(crate) struct RemoteArchive {
     pub network: Network,
-    /// If there is none, the archive is empty.
+    /// They write one copy. If there is none, the archive is empty.
     pub archivers: Vec<NodeId>,
 }
 
@@ -97,7 +97,7 @@ impl RemoteArchive {
     }
 }
 
-/// Answers the requests of the topology's indexers.
+/// Answers the requests of the topology's indexers and archivers.
 pub(crate) async fn serve_objects(archive: Archive, network: Network, topology: Arc<Topology>) {
     let requests = stream::unfold(
         network.serve(Channel::ArchiveObject),
@@ -108,7 +108,7 @@ pub(crate) async fn serve_objects(archive: Archive, network: Network, topology: 
         .for_each_concurrent(
             MAX_CONCURRENT_REQUESTS,
             |(peer, bytes, responder)| async move {
-                if let (Some(Role::Indexer { .. }), Ok(request)) =
+                if let (Some(Role::Indexer { .. } | Role::Archiver { .. }), Ok(request)) =
                     (topology.get_role(peer), decode(&bytes))
                 {
                     responder.respond(answer_request(archive, request).await);

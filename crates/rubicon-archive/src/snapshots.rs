@@ -21,7 +21,7 @@ pub(crate) struct SnapshotId {
 }
 
 impl SnapshotId {
-    fn format_name(self) -> String {
+    pub fn format_name(self) -> String {
         let directory = format_directory(self.epoch, self.shard);
         format!("{directory}/{:012}-{:012}", self.height, self.master_height)
     }

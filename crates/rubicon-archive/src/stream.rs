@@ -220,6 +220,27 @@ impl Stream {
         self.write_unique_object::<T>(first..=last, bytes).await
     }
 
+    /// Copies the intact objects of `source` that hold `height`. Returns whether any was new.
+    pub async fn copy_objects_at<T: StreamObject>(
+        &self,
+        source: &Self,
+        height: u64,
+    ) -> Result<bool> {
+        let mut is_added = false;
+        for name in source.list_overlapping_names(height..=height).await? {
+            let path = source.format_name(&name);
+            if let Some(bytes) = ignore_invalid(source.archive.get_object(&path).await)?
+                && let Ok(stored) = decode_object(&bytes)
+                && T::unpack_entries(stored).list_heights().contains(&height)
+                && ignore_invalid(self.archive.get_object(&self.format_name(&name)).await)?.as_ref()
+                    != Some(&bytes)
+            {
+                is_added |= self.copy_object::<T>(&path, &name, bytes).await?;
+            }
+        }
+        Ok(is_added)
+    }
+
     /// Whether no intact primary object spans `height`.
     async fn is_primary_name_free<T: StreamObject>(&self, height: u64) -> Result<bool> {
         let mut names = self.list_overlapping_names(height..=height).await?;

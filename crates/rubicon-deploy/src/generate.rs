@@ -1,7 +1,7 @@
 //! Generates a deployment directory.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     net::SocketAddr,
     num::NonZeroUsize,
     path::{Path, PathBuf},
@@ -17,7 +17,9 @@ use rubicon_types::{
 };
 
 use crate::{
-    ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, RoleKind, archivers, committees,
+    ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, RoleKind,
+    archivers::{self, ArchiveLayout},
+    committees,
     deployment::{self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, TOPOLOGY_FILE},
     files, hosts,
     keys::{self, NodeKey},
@@ -68,6 +70,8 @@ struct PlannedNode {
     role: Role,
     host_index: usize,
     site: Option<String>,
+    /// `None` unless it is an archiver.
+    archive_copy: Option<u8>,
     ports: NodePorts,
     key: NodeKey,
 }
@@ -90,7 +94,6 @@ pub fn create_deployment(
     let validator_sites = sites::choose_validator_sites(spec, hosts);
     let committees = committees::draw_committees(spec, &validator_sites);
     let nodes = plan_nodes(spec, hosts, options, &committees, &validator_sites)?;
-    check_archivers(hosts, &nodes)?;
     check_ports(hosts, &nodes)?;
     let mut deployment = Deployment {
         directory: directory.to_owned(),
@@ -139,6 +142,7 @@ pub fn create_deployment(
 /// `capacities` has the cores of each verifier process, in order.
 fn list_roles(
     spec: &ChainSpec,
+    layout: ArchiveLayout,
     committees: &[Vec<u16>],
     capacities: &[f64],
 ) -> Vec<(String, Role)> {
@@ -164,8 +168,12 @@ fn list_roles(
         let shards = select_shards(spec, spec.indexer_group_count, index);
         (format!("indexer-{index}"), Role::Indexer { shards })
     });
-    let archivers = (0..spec.archiver_count).map(|index| {
-        let shards = select_shards(spec, spec.archiver_group_count, index);
+    let archivers = (0..layout.count_archivers()).map(|index| {
+        let shards = select_shards(
+            spec,
+            spec.archiver_group_count,
+            index % layout.archivers_per_copy,
+        );
         (format!("archiver-{index}"), Role::Archiver { shards })
     });
     collators
@@ -197,12 +205,14 @@ fn plan_nodes(
 ) -> Result<Vec<PlannedNode>> {
     let verifier_count =
         usize::from(spec.validator_count) * usize::from(spec.verifiers_per_validator);
-    let roles = list_roles(spec, committees, &vec![1.0; verifier_count]);
+    let layout = ArchiveLayout::new(spec, hosts);
+    let roles = list_roles(spec, layout, committees, &vec![1.0; verifier_count]);
     let required_sites = sites::list_required_sites(spec, &roles, validator_sites);
     let placement = hosts.place_nodes(spec, &roles, &required_sites)?;
     // Placement needs only each validator's total load, which dividing its shards again keeps.
     let roles = list_roles(
         spec,
+        layout,
         committees,
         &hosts.list_verifier_cores(&roles, &placement),
     );
@@ -231,6 +241,7 @@ fn plan_nodes(
             role,
             host_index,
             site: site.map(String::from),
+            archive_copy: layout.find_copy(index, placement.len()),
             ports,
             key: key?,
         })
@@ -238,22 +249,6 @@ fn plan_nodes(
     (roles.into_iter().zip(keys).enumerate())
         .map(plan_node)
         .collect()
-}
-
-fn list_archiver_hosts(nodes: &[PlannedNode]) -> BTreeSet<usize> {
-    let archivers = nodes
-        .iter()
-        .filter(|node| matches!(node.role, Role::Archiver { .. }));
-    archivers.map(|node| node.host_index).collect()
-}
-
-/// Checks that all archivers write to one archive, since replicas prune what any of them has.
-fn check_archivers(hosts: &HostList, nodes: &[PlannedNode]) -> Result<()> {
-    ensure!(
-        hosts.archive.is_some() || list_archiver_hosts(nodes).len() <= 1,
-        "archivers on several hosts need a shared archive; add an [archive] table to the host list"
-    );
-    Ok(())
 }
 
 /// Checks that hosts with the same address, such as two on one machine, have separate ports.
@@ -333,6 +328,7 @@ fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
             admin_address: String::new(),
             api_url: None,
             site: node.site.clone(),
+            archive_copy: node.archive_copy.unwrap_or(0),
         };
         node.ports
             .advertise(&hosts.hosts[node.host_index], &mut entry);
@@ -419,11 +415,15 @@ fn write_node(
     let is_sibling = |other: &&PlannedNode| {
         other.host_index == node.host_index && RoleKind::from(other.role) == role
     };
-    let is_beside_archivers = list_archiver_hosts(nodes).contains(&node.host_index);
+    let local_copy = (nodes.iter()).find_map(|other| {
+        other
+            .archive_copy
+            .filter(|_| other.host_index == node.host_index)
+    });
     let archive = hosts
         .archive
         .clone()
-        .or(is_beside_archivers.then(archivers::get_default_archive));
+        .or(local_copy.map(archivers::get_default_archive));
     let mut config = NodeConfig {
         validator_key_file: validator_node.map(|_| "validator_key".into()),
         enable_fault_hooks: options.enable_fault_hooks,

@@ -13,7 +13,7 @@ use rubicon_archive::ArchiveConfig;
 use rubicon_types::{Role, check_site_name};
 use serde::Deserialize;
 
-use crate::{ChainSpec, RoleKind, files};
+use crate::{ChainSpec, RoleKind, archivers::ArchiveLayout, files};
 
 /// The machines of a deployment: a TOML file of `[[host]]` tables.
 #[derive(Clone, Debug, Deserialize)]
@@ -22,7 +22,7 @@ pub struct HostList {
     /// The hosts.
     #[serde(rename = "host")]
     pub hosts: Vec<Host>,
-    /// An archive that every host can open. By default it is a directory on the archivers' host.
+    /// An archive that every host can open. By default, two hosts each have a copy in a directory.
     pub archive: Option<ArchiveConfig>,
 }
 
@@ -103,7 +103,7 @@ impl Host {
         self.cores.map_or(1, usize::from)
     }
 
-    fn get_address(&self) -> &str {
+    pub(crate) fn get_address(&self) -> &str {
         self.address.as_ref().unwrap_or(&self.name)
     }
 
@@ -157,10 +157,12 @@ impl HostList {
                 role_counts[host_index][RoleKind::from(nodes[index].1) as usize] += 1;
             }
         }
+        let layout = ArchiveLayout::new(spec, self);
         let (archivers, mut unlisted): (Vec<_>, Vec<_>) = (0..nodes.len())
             .filter(|&index| placement[index].is_none())
             .partition(|&index| {
-                RoleKind::from(nodes[index].1) == RoleKind::Archiver && !self.can_spread_archivers()
+                RoleKind::from(nodes[index].1) == RoleKind::Archiver
+                    && (layout.copy_count > 1 || !self.can_spread_archivers())
             });
         // Consensus processes go first; interleaved with other verifiers, they could all share a host.
         unlisted.sort_by_key(|&index| {
@@ -205,8 +207,10 @@ impl HostList {
             placement[node_index] = Some(host_index);
         }
         for node_index in archivers {
-            placement[node_index] = Some(self.choose_archive_host(nodes, &placement));
+            let copy = layout.find_copy(node_index, nodes.len()).unwrap_or(0);
+            placement[node_index] = Some(layout.choose_host(self, copy, nodes, &placement));
         }
+        layout.check_placement(self, &placement)?;
         Ok(placement.into_iter().flatten().collect())
     }
 
@@ -283,23 +287,6 @@ impl HostList {
                 .hosts
                 .iter()
                 .any(|host| host.accepts_role(RoleKind::Archiver))
-    }
-
-    /// The host of another archiver, else the first one that lists the role, else that of an
-    /// indexer, which can then read the directory itself.
-    fn choose_archive_host(&self, nodes: &[(String, Role)], placement: &[Option<usize>]) -> usize {
-        let find_host = |kind| {
-            let mut placed = nodes.iter().zip(placement);
-            placed.find_map(|((_, role), host_index)| {
-                host_index.filter(|_| RoleKind::from(*role) == kind)
-            })
-        };
-        let lists_role =
-            |host: &Host| host.roles.is_some() && host.accepts_role(RoleKind::Archiver);
-        find_host(RoleKind::Archiver)
-            .or_else(|| self.hosts.iter().position(lists_role))
-            .or_else(|| find_host(RoleKind::Indexer))
-            .unwrap_or(0)
     }
 
     fn check_hosts(&self) -> Result<()> {

@@ -42,7 +42,7 @@ pub struct ChainSpec {
     pub indexer_count: u16,
     /// The number of groups into which the indexers split the shards.
     pub indexer_group_count: u8,
-    /// The number of archivers.
+    /// The number of archivers. A deployment with two copies of the archive may need more.
     pub archiver_count: u16,
     /// The number of groups into which the archivers split the shards.
     pub archiver_group_count: u8,

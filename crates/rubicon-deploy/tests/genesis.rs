@@ -216,7 +216,7 @@ fn placement_follows_names_roles_and_cores() {
     .unwrap();
     assert_eq!(
         ["a", "b", "c", "d"].map(|host| deployment.list_host_nodes(host).unwrap().len()),
-        [2, 1, 4, 4]
+        [3, 1, 4, 4]
     );
     assert_eq!(deployment.get_gateway_url(), Some("http://[::1]:9000"));
     assert!(

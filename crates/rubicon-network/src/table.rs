@@ -111,7 +111,7 @@ declare_channels! {
     /// Requests for an archiver's state.
     ArchiverReport: Indexers, Control, Direct, AnyEpoch, KIB, 10, 1, 100;
     /// Requests for archive objects, and the history of a 0.3.0 indexer, to an archiver.
-    ArchiveObject: Indexers, Bulk, Direct, AnyEpoch, 64 * MIB, 50, 1, 500;
+    ArchiveObject: Readers, Bulk, Direct, AnyEpoch, 64 * MIB, 50, 1, 500;
     /// A replica's statement that it is ready for the next epoch, to the leader.
     SyncStatement: Holders, Control, Direct, SameEpoch, KIB, 50, 2, 10;
     /// A block that a verifier process has stored, to its validator's consensus process.

@@ -31,6 +31,7 @@ async fn create_topology() -> (Topology, [TcpListener; 2]) {
     let nodes = (0..)
         .zip([&client_listener, &server_listener])
         .map(|(index, listener)| NodeEntry {
+            archive_copy: 0,
             name: format!("collator-{index}"),
             role: Role::Collator {
                 index: index.into(),

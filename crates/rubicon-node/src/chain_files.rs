@@ -97,7 +97,7 @@ pub fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<()> {
             "collator {index} has no process"
         );
     }
-    let archivers = topology.list_archivers();
+    let copies = topology.list_archive_copies();
     for shard in ShardSet::all(genesis.shard_count()).iter() {
         let has_shard = |node: &NodeId| {
             topology
@@ -105,8 +105,10 @@ pub fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<()> {
                 .contains(shard)
         };
         ensure!(
-            archivers.is_empty() || archivers.iter().any(has_shard),
-            "no archiver has shard {shard}"
+            copies
+                .iter()
+                .all(|archivers| archivers.iter().any(has_shard)),
+            "no archiver has shard {shard}, in at least one copy of the archive"
         );
         let mut validators: Vec<_> = topology
             .list_verifiers(shard)

@@ -11,6 +11,7 @@
 
 mod application;
 mod approval;
+mod archive_copies;
 mod assembly;
 mod branch;
 mod commands;

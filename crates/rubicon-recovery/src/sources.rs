@@ -133,7 +133,8 @@ impl<A: Application> Sources<A> {
         let archive = match &options.archive_directory {
             _ if options.skips_archive => None,
             Some(path) => Some(ArchiveConfig::Directory(path.clone())),
-            None => find_archive(deployment, &configs, options)?,
+            None => (crate::archive_copies::select_copy(application, deployment, &configs).await)
+                .or(find_archive(deployment, &configs, options)?),
         };
         if let Some(ArchiveConfig::Directory(path)) = &archive {
             ensure!(

@@ -49,6 +49,8 @@ pub struct ChainParameters {
     pub recent_block_count: usize,
     /// The archivers and indexers at the end of the topology. A script starts their processes.
     pub history_roles: Vec<Role>,
+    /// Whether each archiver writes its own copy of the archive.
+    pub has_separate_archives: bool,
     /// The round trips between sites, with a row and a column for each. Empty means one site without
     /// a label. Validator, collator and history role N are in site N modulo the number of sites.
     pub site_round_trips_ms: Vec<Vec<u64>>,
@@ -71,6 +73,7 @@ impl Default for ChainParameters {
             inbound_caches_bytes: vec![DEFAULT_INBOUND_CACHE_BYTES],
             recent_block_count: 0,
             history_roles: Vec::new(),
+            has_separate_archives: false,
             site_round_trips_ms: Vec::new(),
         }
     }
@@ -363,6 +366,10 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
         .map(|(index, role)| (format!("history-{index}"), *role, index));
     let create_entry = |(name, role, index)| NodeEntry {
         site: parameters.get_site_label(index),
+        archive_copy: match role {
+            Role::Archiver { .. } if parameters.has_separate_archives => index as u8,
+            _ => 0,
+        },
         ..NodeEntry::new(name, role, derive_role_key(role).public_key())
     };
     Topology::new(

@@ -149,6 +149,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
     let mut parameters = ChainParameters {
         cpu: SimulatedCpu::default(),
         history_roles: Vec::new(),
+        has_separate_archives: false,
         site_round_trips_ms: Vec::new(),
         shard_count,
         validator_count,

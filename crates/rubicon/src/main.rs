@@ -39,7 +39,7 @@ enum Command {
     Genesis(commands::genesis::Arguments),
     /// Create a process's key and print its public keys.
     NodeKey(commands::node_key::Arguments),
-    /// Add an archiver to a deployment that has none.
+    /// Add the first or second copy of the archive to a deployment.
     AddArchiver(commands::add_archiver::Arguments),
     /// Add the objects of a backup to the archive.
     RestoreArchive(commands::restore_archive::Arguments),

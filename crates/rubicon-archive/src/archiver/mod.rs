@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `writer`, `buffer` | Append new blocks, and move the marker |
 //! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `other_copies` | Refills the blocks that the replicas have pruned |
 //! | `migration_gaps` | Tells a loss from a block that release 0.3.0 had pruned |
 //! | `recoveries` | Hides the archived blocks that a recovery has abandoned |
 //! | `witness` | Shows validators the newest block, and learns of a fork from them |
@@ -14,6 +15,7 @@
 
 mod buffer;
 mod migration_gaps;
+mod other_copies;
 mod recoveries;
 mod scrubber;
 mod status;
@@ -91,16 +93,15 @@ impl<A: Application> Archiver<A> {
             topology.clone(),
             Some(archive),
         );
-        history.mark_as_archiver();
         let archiver = Self {
             shards: topology.list_archived_shards(network.local_id(), genesis.shard_count()),
             witness: history.start_witness(),
+            status: watch::Sender::new(Status::new(!history.list_other_copies().is_empty())),
             history,
             runtime: runtime.clone(),
             network,
             topology,
             load_opening_state,
-            status: watch::Sender::default(),
             marker_lock: Arc::default(),
         };
         runtime.spawn("archiver", archiver.clone().archive_chain());
@@ -111,7 +112,8 @@ impl<A: Application> Archiver<A> {
         runtime.spawn("archiver_members", async move {
             match history.follow_members().await {}
         });
-        for scope in [Scope::Held, Scope::Pruned] {
+        let missing = (archiver.status.borrow().has_other_copy).then_some(Scope::Missing);
+        for scope in [Scope::Held, Scope::Pruned].into_iter().chain(missing) {
             runtime.spawn("archive_scrubber", scrub_archive(archiver.clone(), scope));
         }
         archiver
@@ -283,6 +285,7 @@ impl<A: Application> Archiver<A> {
         _lock: MutexGuard<'_, ()>,
         progress: &ArchiveProgress,
     ) -> Result<()> {
+        self.store_missing_heights().await?;
         (self.history.archive())
             .write_progress(self.get_name(), progress)
             .await?;

@@ -1,7 +1,8 @@
-//! Reads the archive back, and refills what is missing or damaged from the replicas.
+//! Reads the archive back, and refills what is missing or damaged from the replicas and the other copies.
 //!
 //! Two scrubbers run, so that a long pass over old blocks cannot delay the check of those that the
-//! replicas still hold. They check checksums and headers; readers verify the rest.
+//! replicas still hold. They check checksums and headers; readers verify the rest. If the archive has
+//! another copy, a third one searches that for the blocks which are known to be missing.
 
 use std::{
     collections::BTreeMap,
@@ -10,11 +11,16 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{StreamExt, stream};
 use rubicon_engine::Application;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
 use super::{
-    Archiver, POLL_INTERVAL, migration_gaps::MigrationGaps, status::push_range, writer::BlockWriter,
+    Archiver, POLL_INTERVAL,
+    migration_gaps::MigrationGaps,
+    other_copies::OtherCopies,
+    status::{Status, push_range},
+    writer::BlockWriter,
 };
 use crate::{
     ArchiveError, ArchiveReader, Result,
@@ -34,6 +40,8 @@ const PACING_BYTES: u64 = 1 << 20;
 /// Fetched blocks are written once they reach this size, or span this many master blocks.
 const MAX_REFILL_BYTES: usize = 32 << 20;
 const MAX_REFILL_HEIGHTS: u64 = 128;
+/// Bounds the memory for objects from another copy.
+const MAX_CONCURRENT_COPIES: usize = 8;
 /// After this many consecutive failures of one operation, the archiver is not ready.
 const MIN_REPORTED_FAILURES: u32 = 3;
 
@@ -44,6 +52,8 @@ pub(super) enum Scope {
     Held,
     /// The lower ones.
     Pruned,
+    /// Those that neither this copy nor the replicas have.
+    Missing,
 }
 
 impl Scope {
@@ -51,6 +61,7 @@ impl Scope {
         match self {
             Self::Held => 64 << 20,
             Self::Pruned => 8 << 20,
+            Self::Missing => 256 << 20,
         }
     }
 
@@ -62,6 +73,8 @@ impl Scope {
                 .min(height_count * TICK_MS / 1000 / 4)
                 .max(10),
             Self::Pruned => (byte_count >> 16).clamp(60, 24 * 3600),
+            // The next pass starts earlier if another block is missing.
+            Self::Missing => (byte_count >> 16).clamp(60, 24 * 3600),
         })
     }
 }
@@ -76,10 +89,19 @@ pub(super) async fn scrub_archive<A: Application>(archiver: Archiver<A>, scope: 
             None => Ok(POLL_INTERVAL),
         };
         record_result(&archiver, scope, &mut failure_count, &result);
-        archiver
-            .runtime
-            .sleep(result.unwrap_or(FAILURE_DELAY))
-            .await;
+        let pause = result.unwrap_or(FAILURE_DELAY);
+        if scope == Scope::Missing {
+            archiver.runtime.sleep(FAILURE_DELAY).await;
+            let mut status = archiver.status.subscribe();
+            let wait = async {
+                let is_due =
+                    |status: &Status| status.count_missing_heights() > status.count_lost_heights();
+                status.wait_for(is_due).await.is_ok()
+            };
+            archiver.runtime.timeout(pause, wait).await;
+        } else {
+            archiver.runtime.sleep(pause).await;
+        }
     }
 }
 
@@ -127,6 +149,7 @@ struct Pass<'a, A> {
     /// It has no cached object from before this pass.
     reader: ArchiveReader<A>,
     refill: Refill,
+    other_copies: OtherCopies<A>,
     /// The master heights of which a block exists nowhere.
     lost_heights: Vec<Range<u64>>,
     migration_gaps: MigrationGaps,
@@ -143,6 +166,7 @@ impl<'a, A: Application> Pass<'a, A> {
             progress,
             reader: archiver.history.reader().clone_without_cache(),
             refill: Refill::default(),
+            other_copies: OtherCopies::new(archiver.history.archive().clone()),
             lost_heights: Vec::new(),
             migration_gaps: MigrationGaps::default(),
             shard_heights: BTreeMap::new(),
@@ -154,11 +178,31 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn run(mut self) -> Result<Duration> {
         let (history, status) = (&self.archiver.history, &self.archiver.status);
         let end_height = self.progress.master_height + 1;
-        let held_height = (history.find_first_held_height().await).clamp(1, end_height);
+        let find_held_height =
+            async || (history.find_first_held_height().await).clamp(1, end_height);
         let heights = match self.scope {
-            Scope::Held => held_height..end_height,
-            Scope::Pruned => 1..held_height,
+            Scope::Held => find_held_height().await..end_height,
+            Scope::Pruned => 1..find_held_height().await,
+            Scope::Missing => {
+                let span = status.borrow().get_lost_span();
+                span.start.min(end_height)..span.end.min(end_height)
+            }
         };
+        if (self.scope != Scope::Held && !heights.is_empty())
+            || (self.scope == Scope::Missing && self.lacks_opening_state().await?)
+        {
+            for source in history.list_other_copies() {
+                self.other_copies.add_source(source).await;
+            }
+        }
+        if self.scope == Scope::Missing {
+            for shard in self.archiver.shards.iter() {
+                (self
+                    .other_copies
+                    .copy_snapshots(&self.reader, shard, &heights))
+                .await;
+            }
+        }
         if history.is_v1_height(heights.start) {
             self.migration_gaps = self.archiver.read_migration_gaps().await?;
         }
@@ -169,6 +213,17 @@ impl<'a, A: Application> Pass<'a, A> {
                 return Ok(POLL_INTERVAL);
             }
             height = self.check_master_block(height, heights.end).await;
+            if self.scope == Scope::Missing {
+                if self.other_copies.has_failed() {
+                    self.write_refill().await?;
+                    return Ok(FAILURE_DELAY);
+                }
+                if self.refill.first_height.is_none() && self.lost_heights.is_empty() {
+                    status.send_modify(|status| {
+                        status.set_lost_heights(&(heights.start..height), &[])
+                    });
+                }
+            }
             let is_due = |first_height| height >= first_height + MAX_REFILL_HEIGHTS;
             if self.refill.byte_count >= MAX_REFILL_BYTES
                 || self.refill.first_height.is_some_and(is_due)
@@ -182,7 +237,13 @@ impl<'a, A: Application> Pass<'a, A> {
             self.repair_primary_objects(heights.start..=heights.end - 1)
                 .await?;
         }
+        if self.scope == Scope::Missing && self.other_copies.has_failed() && !heights.is_empty() {
+            return Ok(FAILURE_DELAY);
+        }
         status.send_modify(|status| status.set_lost_heights(&heights, &self.lost_heights));
+        if self.scope == Scope::Missing {
+            self.confirm_losses();
+        }
         if self.scope == Scope::Held {
             self.reader
                 .write_epoch_starts(self.progress.master_height)
@@ -190,6 +251,29 @@ impl<'a, A: Application> Pass<'a, A> {
             self.check_snapshots().await?;
         }
         Ok((self.scope).compute_pause(self.byte_count, heights.end - heights.start))
+    }
+
+    async fn lacks_opening_state(&self) -> Result<bool> {
+        for shard in self.archiver.shards.iter() {
+            if self.reader.list_snapshots(shard).await?.first() != Some(&0) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Records that no copy has the heights that this pass has not found.
+    fn confirm_losses(&self) {
+        let ranges = self.lost_heights.iter();
+        let lost_count = ranges.map(|range| range.end - range.start).sum();
+        self.archiver.status.send_modify(|status| {
+            if std::mem::replace(&mut status.confirmed_lost_count, lost_count) < lost_count {
+                tracing::error!(
+                    master_heights = ?self.lost_heights,
+                    "no copy of the archive and no replica has these blocks; restore them from a backup"
+                );
+            }
+        });
     }
 
     /// Whether the writer still claims `progress`, and no restart epoch has started since.
@@ -224,7 +308,11 @@ impl<'a, A: Application> Pass<'a, A> {
     async fn check_master_block(&mut self, height: u64, end_height: u64) -> u64 {
         let (history, reader) = (&self.archiver.history, &self.reader.clone());
         let read = || reader.find_unverified_block(height);
-        let headers = match self.retry_read(read).await {
+        let mut stored = self.retry_read(read).await;
+        if stored.is_err() && self.other_copies.copy_master_block(height).await {
+            stored = self.retry_read(read).await;
+        }
+        let headers = match stored {
             Ok((block, _)) => block.headers,
             Err(absence) => {
                 let gap_end = (self.migration_gaps.find_common_end(height))
@@ -248,7 +336,9 @@ impl<'a, A: Application> Pass<'a, A> {
                             .clamp(height + 1, end_height);
                         let find_next = || reader.find_next_master_object(height, end_height);
                         let next_height = self.retry_read(find_next).await;
-                        let next_height = next_height.unwrap_or(end_height);
+                        let next_height = (self.other_copies)
+                            .find_next_master_object(height, next_height.unwrap_or(end_height))
+                            .await;
                         if gap_end.is_none() {
                             self.record_loss(height..next_height);
                         }
@@ -257,6 +347,9 @@ impl<'a, A: Application> Pass<'a, A> {
                 }
             }
         };
+        if self.scope != Scope::Held && self.archiver.status.borrow().has_other_copy {
+            self.copy_shard_blocks(&headers).await;
+        }
         let mut incomplete_shards = Vec::new();
         for header in &headers {
             if self.archiver.shards.contains(header.shard)
@@ -273,6 +366,22 @@ impl<'a, A: Application> Pass<'a, A> {
         }
         self.pace_reads(MASTER_BLOCK_COST_BYTES).await;
         height + 1
+    }
+
+    /// Takes the missing blocks among `headers` from the other copies.
+    async fn copy_shard_blocks(&self, headers: &[Header]) {
+        let copy_block = async |header: &Header| {
+            if self.archiver.shards.contains(header.shard)
+                && !matches!(self.reader.read_encoded_block(header).await, Ok(Some(_)))
+                && !matches!(self.reader.read_trace_entry(header).await, Ok(Some(_)))
+            {
+                self.other_copies.copy_shard_block(header).await;
+            }
+        };
+        let copies = Vec::from_iter(headers.iter().map(copy_block));
+        (stream::iter(copies).buffer_unordered(MAX_CONCURRENT_COPIES))
+            .count()
+            .await;
     }
 
     /// Returns whether the archive or the refill has the block with `header`, or its imported trace.
@@ -372,7 +481,8 @@ impl<'a, A: Application> Pass<'a, A> {
     }
 
     fn record_loss(&mut self, heights: Range<u64>) {
-        if !self.archiver.status.borrow().is_lost(heights.start) {
+        let is_final = |status: &Status| !status.has_other_copy && !status.is_lost(heights.start);
+        if is_final(&self.archiver.status.borrow()) {
             tracing::error!(
                 master_heights = ?heights,
                 "the archive lacks blocks that no replica has; restore them from a backup"

@@ -7,7 +7,7 @@ use std::{
 
 use rubicon_types::ShardId;
 
-use super::scrubber::Scope;
+use super::{scrubber::Scope, writer::MAX_NEW_CHAIN_HEIGHT};
 use crate::{ArchiveError, progress::ArchiveProgress};
 
 /// An archiver that has fetched no block within this many master blocks of the tip is not ready.
@@ -39,8 +39,14 @@ pub(super) struct Status {
     pub skipped_end_height: u64,
     /// The oldest master height that a shard has not read, in the archive's last checkpoint.
     pub retain_from_height: u64,
-    /// The master heights of which a block is neither in the archive nor on a replica. Disjoint.
+    /// The master heights of which a block is neither in this copy of the archive nor on a replica. Disjoint.
     lost_heights: Vec<Range<u64>>,
+    /// Whether the topology has another copy of the archive, which may have the `lost_heights`.
+    pub has_other_copy: bool,
+    /// How many of them no other copy had at the last complete search.
+    pub confirmed_lost_count: u64,
+    /// The `lost_heights` that this run has last stored.
+    pub stored_lost_heights: Option<Vec<Range<u64>>>,
     /// Whether the archive is empty, and no validator has been seen synced since.
     pub awaits_validator: bool,
     pub should_stop: bool,
@@ -48,6 +54,13 @@ pub(super) struct Status {
 }
 
 impl Status {
+    pub fn new(has_other_copy: bool) -> Self {
+        Self {
+            has_other_copy,
+            ..Self::default()
+        }
+    }
+
     /// Like [`Self::check_health`], and also fails until the archive can restore each shard.
     pub fn check_readiness(&self) -> Result<(), String> {
         self.check_health()?;
@@ -96,6 +109,19 @@ impl Status {
         if let Some(error) = self.scrub_failures.values().next() {
             return Err(error.to_string());
         }
+        // Only its first write shows what the replicas have pruned.
+        if self.has_other_copy
+            && progress.master_height == 0
+            && self.tip_height.max(self.fetched_height) > MAX_NEW_CHAIN_HEIGHT
+        {
+            return Err("this copy is empty, and is being refilled".into());
+        }
+        if self.count_missing_heights() > self.count_lost_heights() {
+            return Err(format!(
+                "this copy lacks {} master heights, and is being refilled from another copy",
+                self.count_missing_heights()
+            ));
+        }
         match (self.damage.values().next(), self.get_lag()) {
             (Some(name), _) => Err(format!("the archive lacks {name}, and is being refilled")),
             (_, lag) if lag > MAX_READY_LAG_BLOCKS => {
@@ -129,7 +155,28 @@ impl Status {
         (self.lost_heights.iter()).any(|range| range.contains(&master_height))
     }
 
+    /// The number of master heights of which no copy has every block.
     pub fn count_lost_heights(&self) -> u64 {
+        match self.has_other_copy {
+            true => self.count_missing_heights().min(self.confirmed_lost_count),
+            false => self.count_missing_heights(),
+        }
+    }
+
+    /// The lost heights, if there is another copy and they are not stored yet.
+    pub fn list_unstored_heights(&self) -> Option<Vec<Range<u64>>> {
+        (self.has_other_copy && self.stored_lost_heights.as_ref() != Some(&self.lost_heights))
+            .then(|| self.lost_heights.clone())
+    }
+
+    /// The shortest range with every lost height.
+    pub fn get_lost_span(&self) -> Range<u64> {
+        let starts = self.lost_heights.iter().map(|range| range.start);
+        starts.min().unwrap_or(0)..self.get_lost_end_height()
+    }
+
+    /// The number of master heights of which this copy and the replicas lack a block.
+    pub fn count_missing_heights(&self) -> u64 {
         let ranges = self.lost_heights.iter();
         ranges.map(|range| range.end - range.start).sum()
     }

@@ -26,7 +26,7 @@ use crate::{
 
 const MAX_CONCURRENT_WRITES: usize = 16;
 /// A chain up to this master height is younger than the archiver's write interval, so it has no backup.
-const MAX_NEW_CHAIN_HEIGHT: u64 = 8;
+pub(super) const MAX_NEW_CHAIN_HEIGHT: u64 = 8;
 
 /// Appends to the streams of one archiver and epoch.
 pub(super) struct BlockWriter {
@@ -137,6 +137,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             status.retain_from_height =
                 checkpoint.map_or(0, |state| state.retain_from_master_height());
         });
+        archiver.load_missing_heights().await?;
         archiver.write_marker(lock, &progress).await?;
         Ok(Self {
             has_unrecorded_loss: false,
@@ -410,7 +411,13 @@ async fn fetch_blocks<A: Application>(
     }
     // Only a scrubber can tell whether a block of protocol version 1 has a trace, or was ever archived.
     let lost_count = end_height - v1_heights.end + lost_shard_count as u64;
-    if lost_count > 0 && !history.is_v1_height(end_height) {
+    if lost_count > 0 && !history.list_other_copies().is_empty() {
+        tracing::warn!(
+            master_height = height,
+            lost_count,
+            "no replica has these blocks; they will be copied from another copy of the archive"
+        );
+    } else if lost_count > 0 && !history.is_v1_height(end_height) {
         metrics::counter!("rubicon_archiver_lost_blocks_total").increment(lost_count);
         tracing::error!(
             master_height = height,

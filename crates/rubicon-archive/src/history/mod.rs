@@ -4,6 +4,7 @@
 //! archive always finds it. A block is *lost* only if it was pruned while the topology had no
 //! archiver, or if every copy was destroyed.
 
+mod copies;
 mod other_recovery;
 mod peers;
 mod start_filter;
@@ -14,7 +15,7 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -63,10 +64,13 @@ pub struct History<A>(Arc<HistorySources<A>>);
 struct HistorySources<A> {
     runtime: Runtime,
     topology: Arc<Topology>,
-    reader: ArchiveReader<A>,
+    /// One for each way to a copy of the archive. A local one is the first.
+    readers: Vec<ArchiveReader<A>>,
+    /// The index of the selected one.
+    reader_index: AtomicUsize,
     peers: Peers,
     /// Whether replicas may prune a block that this reader skips.
-    is_archiver: AtomicBool,
+    is_archiver: bool,
     /// The timeout of a request for a shard block. It doubles after a failed round with a timeout,
     /// since a large block may need longer, and halves after a fast response.
     block_timeout: Mutex<Duration>,
@@ -106,13 +110,24 @@ impl<A: Application> History<A> {
         topology: Arc<Topology>,
         archive: Option<Archive>,
     ) -> Self {
-        let archive = archive.unwrap_or_else(|| {
-            let (network, archivers) = (network.clone(), topology.list_archivers());
+        let open_remote = |archivers| {
+            let network = network.clone();
             Archive(Backend::Archivers(Arc::new(RemoteArchive {
                 network,
                 archivers,
             })))
-        });
+        };
+        let (local_id, mut copies) = (network.local_id(), topology.list_archive_copies());
+        let is_archiver = topology.list_archivers().contains(&local_id);
+        if archive.is_some() && copies.len() == 1 {
+            copies.clear();
+        }
+        copies.retain(|archivers| !archivers.contains(&local_id));
+        let mut archives = archive
+            .into_iter()
+            .chain(copies.into_iter().map(open_remote));
+        let archive = archives.next().unwrap_or_else(|| open_remote(Vec::new()));
+        let other_archives = Vec::from_iter(archives);
         let is_shard_archived = genesis
             .shards
             .iter()
@@ -121,19 +136,19 @@ impl<A: Application> History<A> {
         let reader = ArchiveReader::new(application, archive, genesis)
             .clone_with_policy(DamagePolicy::SkipBlocks);
         let peers = Peers::new(runtime.clone(), network, reader.verifier().clone());
+        let mut readers = vec![reader.clone()];
+        readers.extend((other_archives.into_iter()).map(|archive| reader.clone_for_copy(archive)));
         // An archiver's archive is its own disk, whose starts it must show to stale validators.
-        if !topology
-            .list_archivers()
-            .contains(&peers.network.local_id())
-        {
+        for reader in &readers[usize::from(is_archiver)..] {
             reader.set_start_filter(peers.start_filter.clone());
         }
-        Self(Arc::new(HistorySources {
+        let history = Self(Arc::new(HistorySources {
             peers,
             runtime,
             topology,
-            reader,
-            is_archiver: AtomicBool::new(false),
+            readers,
+            reader_index: AtomicUsize::new(0),
+            is_archiver,
             block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::default(),
@@ -142,17 +157,16 @@ impl<A: Application> History<A> {
             cache_epoch: AtomicU32::new(0),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
-        }))
+        }));
+        if !is_archiver && history.0.readers.len() > 1 {
+            (history.0.runtime).spawn("archive_selection", history.clone().select_copies());
+        }
+        history
     }
 
-    /// Makes this history wait as long for a block of protocol version 1 as for any other.
-    pub(crate) fn mark_as_archiver(&self) {
-        self.0.is_archiver.store(true, Ordering::Relaxed);
-    }
-
-    /// The reader of the archive alone. Its calls do not retry, and a damaged block counts as missing.
+    /// The reader of the selected copy of the archive alone. Its calls do not retry, and a damaged block counts as missing.
     pub fn reader(&self) -> &ArchiveReader<A> {
-        &self.0.reader
+        &self.0.readers[self.0.reader_index.load(Ordering::Relaxed)]
     }
 
     /// Makes the local process a witness for the validators.
@@ -184,7 +198,7 @@ impl<A: Application> History<A> {
         if let Some(block) = self.get_cached_master_block(height) {
             return Some(block);
         }
-        let read_archive = || self.reader().read_master_block(height);
+        let read_archive = || self.read_copies(|reader| reader.read_master_block(height));
         if self.0.unheld_heights.lock().contains(&height) {
             return self.retry_archive(read_archive).await;
         }
@@ -212,8 +226,7 @@ impl<A: Application> History<A> {
                 height + 1
             };
             let find_next = || {
-                self.reader()
-                    .find_next_master_height(height + 1, end_height)
+                self.read_copies(|reader| reader.find_next_master_height(height + 1, end_height))
             };
             height = self.retry_archive(find_next).await.unwrap_or(end_height);
         }
@@ -230,7 +243,10 @@ impl<A: Application> History<A> {
         header: &Header,
     ) -> Option<(Bytes, Arc<Block<A::Executor>>)> {
         let read_archive = || async {
-            match self.reader().read_encoded_block(header).await? {
+            match self
+                .read_copies(|reader| reader.read_encoded_block(header))
+                .await?
+            {
                 Some(bytes) => self.verify_shard_block(header, bytes).await.map(Some),
                 None => Ok(None),
             }
@@ -466,7 +482,7 @@ impl<A: Application> History<A> {
         }
         let mut is_lost = peers.is_lost(replicas, &lacking, LOSS_TIMEOUT);
         if !is_lost && search.is_v1 && peers.is_lost(replicas, &lacking, V1_LOSS_TIMEOUT) {
-            is_lost = !self.0.is_archiver.load(Ordering::Relaxed);
+            is_lost = !self.0.is_archiver;
             if !is_lost && let Some(header) = search.header {
                 is_lost = matches!(self.reader().read_trace_entry(header).await, Ok(Some(_)));
             }

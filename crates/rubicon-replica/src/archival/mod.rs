@@ -1,4 +1,4 @@
-//! Keeps every final block until an archiver has acknowledged it, beyond the disk budget.
+//! Keeps every final block until each copy of the archive has acknowledged it, beyond the disk budget.
 //!
 //! A verifier whose disk is filling tells the other replicas of its shards that it is *full*.
 //! The other verifiers then report too. One is *complete* if it is not full and has every unarchived
@@ -146,6 +146,25 @@ async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> 
         && hashes.is_none_or(|(local, hash)| local.block.hash() == hash)
 }
 
+/// The acknowledgement of the copy that is furthest behind, for `shard` or else the master chain.
+/// Each of `copies` lists its archivers.
+fn find_common_progress<'a>(
+    acknowledgements: &'a BTreeMap<NodeId, ArchiveProgress>,
+    copies: &[Vec<NodeId>],
+    shard: Option<ShardId>,
+) -> Option<&'a ArchiveProgress> {
+    let find_newest = |archivers: &Vec<NodeId>| {
+        (archivers
+            .iter()
+            .filter_map(|node| acknowledgements.get(node)))
+        .filter(|progress| shard.is_none_or(|shard| progress.shards.contains_key(&shard)))
+        .max_by_key(|progress| progress.master_height)
+    };
+    (copies.iter().map(find_newest))
+        .min_by_key(|newest| newest.map(|progress| progress.master_height))
+        .flatten()
+}
+
 struct HistoryKeeper<A: Application> {
     process: Arc<Process>,
     shard_watch: ShardMapWatch<BlockStore<A>>,
@@ -244,10 +263,17 @@ impl<A: Application> HistoryKeeper<A> {
             && is_on_local_chain(&process.master, &progress).await
         {
             progress.shards.retain(|shard, _| shards.contains(*shard));
-            // The archive has lost blocks, so the statements of stopped archivers no longer hold.
+            // That copy has lost blocks, so the statements of its stopped archivers no longer hold.
             let previous = self.acknowledgements.get(&origin);
             if previous.is_some_and(|previous| progress.master_height < previous.master_height) {
-                self.acknowledgements.clear();
+                let copies = process.network.get_topology().list_archive_copies();
+                for archivers in copies
+                    .iter()
+                    .filter(|archivers| archivers.contains(&origin))
+                {
+                    self.acknowledgements
+                        .retain(|node, _| !archivers.contains(node));
+                }
             }
             self.acknowledgements.insert(origin, progress);
         }
@@ -614,7 +640,8 @@ impl<A: Application> HistoryKeeper<A> {
     /// Applies the acknowledgements to each shard's log and to the coverage, and observes the result.
     fn observe_log(&mut self) -> Observation {
         let get_height = |progress: &&ArchiveProgress| progress.master_height;
-        let newest = self.acknowledgements.values().max_by_key(get_height);
+        let copies = self.process.network.get_topology().list_archive_copies();
+        let newest = find_common_progress(&self.acknowledgements, &copies, None);
         let mut observation = Observation {
             current_segment: self.process.store.current_segment(),
             master_height: self.process.master.get_state().height,
@@ -630,11 +657,7 @@ impl<A: Application> HistoryKeeper<A> {
         let mut gap_shards = Vec::new();
         for shard in self.shards.values() {
             let local_height = shard.final_height();
-            let covering = self
-                .acknowledgements
-                .values()
-                .filter(|progress| progress.shards.contains_key(&shard.id));
-            let newest = covering.max_by_key(get_height);
+            let newest = find_common_progress(&self.acknowledgements, &copies, Some(shard.id));
             let archived_height = newest.map_or(0, |progress| progress.shards[&shard.id].height);
             shard.log.release_blocks(archived_height);
             let is_stored = |height| shard.log.has_final_block(height);

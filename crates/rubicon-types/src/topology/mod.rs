@@ -105,6 +105,13 @@ pub struct NodeEntry {
     /// The name of the process's site. `None` is [`DEFAULT_SITE`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub site: Option<String>,
+    /// The copy of the archive that an archiver writes. Archivers with one number share their storage.
+    #[serde(default, skip_serializing_if = "is_first_copy")]
+    pub archive_copy: u8,
+}
+
+fn is_first_copy(copy: &u8) -> bool {
+    *copy == 0
 }
 
 impl NodeEntry {
@@ -117,6 +124,7 @@ impl NodeEntry {
             peer_address: String::new(),
             admin_address: String::new(),
             api_url: None,
+            archive_copy: 0,
             site: None,
         }
     }
@@ -347,6 +355,16 @@ impl Topology {
             Some(Role::Archiver { shards }) => shards.unwrap_or(ShardSet::all(shard_count)),
             _ => ShardSet::default(),
         }
+    }
+
+    /// The archivers of each copy of the archive.
+    pub fn list_archive_copies(&self) -> Vec<Vec<NodeId>> {
+        let mut copies = BTreeMap::<_, Vec<_>>::new();
+        for node in self.list_archivers() {
+            let copy = self.nodes[node.index()].archive_copy;
+            copies.entry(copy).or_default().push(node);
+        }
+        copies.into_values().collect()
     }
 
     /// The archiver processes.

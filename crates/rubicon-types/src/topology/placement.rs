@@ -87,6 +87,7 @@ fn group_joined_processes(membership: &Membership) -> BTreeMap<PublicKey, Proces
     let mut members = BTreeMap::<_, Processes>::new();
     for (id, process) in membership.joined.iter() {
         let entry = NodeEntry {
+            archive_copy: 0,
             name: process.name.clone(),
             role: Role::Verifier {
                 validator: 0,

@@ -1,4 +1,4 @@
-//! `rubicon add-archiver`: adds an archiver to a deployment that has none.
+//! `rubicon add-archiver`: adds the first or second copy of the archive to a deployment.
 
 use std::path::PathBuf;
 
@@ -20,7 +20,7 @@ pub struct Arguments {
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let entry = Deployment::open(&arguments.directory)?.add_archiver(&arguments.name)?;
     println!(
-        "Added {} with the peer address {}. Copy {} to every other host before it starts.",
+        "Added {} with the peer address {}. Copy {} to every other host, and restart their processes one at a time.",
         entry.name,
         entry.peer_address,
         arguments.directory.join("topology.json").display()

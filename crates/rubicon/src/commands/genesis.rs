@@ -55,7 +55,7 @@ pub struct Arguments {
     /// Split the shards into this many groups. Indexer I has group I modulo N.
     #[arg(long, value_name = "N", default_value_t = 1)]
     indexer_shard_groups: u8,
-    /// The number of archivers. With none, pruned blocks are lost [default: 1; with --workload, 0].
+    /// The number of archivers. Several hosts get enough for two copies of the archive. With none, pruned blocks are lost [default: 1; with --workload, 0].
     #[arg(long, value_name = "N")]
     archivers: Option<u16>,
     /// Split the shards into this many groups. Archiver I has group I modulo N.

@@ -94,6 +94,31 @@ async fn read_archived_balance(
     Some(state.get_account(address)?.balance)
 }
 
+/// Leaves the hosts `a` and `b` with one copy of the archive, on `a`, as release 0.6.0 generated them.
+fn remove_second_copy(directory: &Path) {
+    for host in ["a", "b"] {
+        let root = directory.join("chain/hosts").join(host);
+        let mut topology = Deployment::open(&root).unwrap().topology;
+        let host_path = root.join(format!("hosts/{host}.toml"));
+        let mut host_file = fs::read_to_string(&host_path).unwrap();
+        for entry in topology
+            .nodes
+            .extract_if(.., |entry| entry.archive_copy > 0)
+        {
+            host_file = host_file.replace(&format!(", \"{}\"", entry.name), "");
+            let _ = fs::remove_dir_all(root.join("nodes").join(entry.name));
+        }
+        fs::write(host_path, host_file).unwrap();
+        let indexer_path = root.join("nodes/indexer-0/config.toml");
+        if let Ok(config) = fs::read_to_string(&indexer_path) {
+            let table = "[archive]\ndirectory = \"../../archive-1\"";
+            fs::write(indexer_path, config.replace(table, "")).unwrap();
+        }
+        let topology = serde_json::to_string(&topology).unwrap();
+        fs::write(root.join("topology.json"), topology).unwrap();
+    }
+}
+
 /// Pays while the archivers are down, lets the replicas prune, and reads the payment back from the
 /// archive and from a rebuilt indexer, while clients use up the exports.
 /// `archive_table` starts the host list.
@@ -128,6 +153,7 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
         directory,
         "genesis --hosts hosts.toml --output chain --shards 2 --validators 1 --balances balances.csv --archivers 2 --archiver-shard-groups 2",
     );
+    remove_second_copy(directory);
     let [chain_host, indexer_host] = ["a", "b"].map(|host| start_host(directory, host));
     chain_host.wait_until_ready(TIMEOUT).unwrap();
     let deployment = chain_host.deployment();
@@ -213,6 +239,107 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
 #[test]
 fn pruned_history_survives_in_a_directory_on_another_host_than_the_indexer() {
     check_pruned_history_survives(TempDir::new().unwrap().path(), "");
+}
+
+#[test]
+fn added_second_copy_gets_the_pruned_history_and_serves_it_alone() {
+    let root = TempDir::new().unwrap();
+    let directory = root.path();
+    let (first_port, _ports) = PortReservations::reserve_range(2 * PORTS_PER_HOST).unwrap();
+    let hosts = format!(
+        "[[host]]\nname = 'a'\naddress = '127.0.0.1'\nfirst_port = {first_port}\ndisk_budget_mib = 1\ncores = 2
+        roles = ['collator', 'verifier', 'gateway', 'archiver']
+        [[host]]\nname = 'b'\naddress = '127.0.0.1'\nfirst_port = {}\ncores = 2\nroles = ['indexer']",
+        first_port + PORTS_PER_HOST
+    );
+    let [payer, payee, other] =
+        ["payer.key", "payee.key", "other.key"].map(|name| create_account(directory, name));
+    let payouts =
+        String::from_iter((1..=20_000).map(|amount| format!("{other};{amount};{amount}\n")));
+    for (name, content) in [
+        ("hosts.toml", hosts),
+        (
+            "balances.csv",
+            format!("address,balance\n{payer},1000000000\n"),
+        ),
+        ("payouts.csv", format!("to;amount;reference\n{payouts}")),
+    ] {
+        fs::write(directory.join(name), content).unwrap();
+    }
+    run_command(
+        directory,
+        "genesis --hosts hosts.toml --output chain --shards 2 --validators 1 --balances balances.csv",
+    );
+    remove_second_copy(directory);
+    let chain_host = start_host(directory, "a");
+    chain_host.wait_until_ready(TIMEOUT).unwrap();
+    let api = format!(
+        "--api {}",
+        chain_host.deployment().get_gateway_url().unwrap()
+    );
+    let pay = format!("pay --from payer.key --to {payee} --amount 1234 --json {api}");
+    let payment = parse_json(&run_command(directory, &pay));
+    run_command(
+        directory,
+        &format!("pay --from payer.key --batch payouts.csv {api}"),
+    );
+    for name in ["collator-0", "collator-1", "verifier-0-0"] {
+        let path = chain_host
+            .get_data_directory(find_node(&chain_host, name))
+            .unwrap();
+        wait_until("the replica prunes the payment", || {
+            (fs::read_dir(&path).unwrap()).all(|entry| {
+                !entry
+                    .unwrap()
+                    .file_name()
+                    .to_string_lossy()
+                    .starts_with("log.v1.000000000000")
+            })
+        });
+    }
+
+    run_command(directory, "add-archiver chain/hosts/b --name b");
+    fs::copy(
+        directory.join("chain/hosts/b/topology.json"),
+        directory.join("a/topology.json"),
+    )
+    .unwrap();
+    chain_host.stop_all().unwrap();
+    chain_host.start_all().unwrap();
+    let second_host = start_host(directory, "b");
+    second_host.wait_until_ready(TIMEOUT).unwrap();
+
+    chain_host
+        .kill_nodes(&[find_node(&chain_host, "archiver-0")])
+        .unwrap();
+    fs::remove_dir_all(directory.join("a/archive")).unwrap();
+    let indexer = find_node(&second_host, "indexer-0");
+    second_host.kill_nodes(&[indexer]).unwrap();
+    second_host.wipe_data(indexer).unwrap();
+    second_host.start_all().unwrap();
+    wait_until("the rebuilt statement has the payment", || {
+        let output = create_command(directory, &format!("statement {payee} --json {api}")).output();
+        (String::from_utf8(output.unwrap().stdout).unwrap())
+            .contains(payment["id"].as_str().unwrap())
+    });
+    // An export fails if a block is missing.
+    let export = |config| {
+        run_command(
+            directory,
+            &format!("export --parquet all.parquet --config {config}"),
+        )
+    };
+    export("b/nodes/archiver-1/config.toml");
+    let report = parse_json(&run_command(
+        directory,
+        "recover inspect --deployment b --no-indexer --json",
+    ));
+    assert!(report["branches"][0]["restorable"].is_object(), "{report}");
+
+    chain_host.start_all().unwrap();
+    chain_host.wait_until_ready(TIMEOUT).unwrap();
+    fs::remove_file(directory.join("all.parquet")).unwrap();
+    export("a/nodes/archiver-0/config.toml");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
+mod copies;
 mod false_floor;
 mod known_issues;
 mod members;

@@ -1,0 +1,32 @@
+# Two archive copies
+
+## Problem
+
+Replicas prune a block once the archive has it, and the default archive was one directory. With four hosts, `genesis` put it beside the indexer,
+without a warning. One lost disk then lost all pruned history. This was found by reading; nothing here was timed.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Refuse a host list without an `[archive]` table | Makes the operator solve it, and a local path in the table is still one disk |
+| One archiver that writes each object to a second host | Byte-identical copies, but the loss of that one host stops archiving, and a second writer needs a failover protocol |
+| Two archivers that each read the replicas | Chosen. No coordination, and either serves as the validators' witness. The replicas serve each block twice |
+
+A copy is a number in the topology, because replicas must know which acknowledgements to wait for. Waiting for every archiver instead would have
+made a spare on a shared bucket a cause of outages.
+
+## Refilling
+
+The two copies cut their objects at different heights, so equal names have different content.
+
+- The first design copied the whole other archive before an empty one resumed. It acknowledges nothing meanwhile, so hours of copying would fill the
+  replicas' disks and stop payments. Now the writer skips to the blocks that the replicas hold, as after any loss, and a third scrubber fills the gap.
+- `restore-archive` between the copies would store nearly every block twice. The scrubber copies only the objects that hold a missing block.
+- The missing heights are stored, because after a restart only the slow pass over old blocks would find the rest, and the archiver would look ready.
+- A merged view of both copies' objects would break the readers' caches of object ends. An indexer has one reader per copy instead.
+
+## Cost
+
+A copy that is down stops pruning, and a full disk then stops payments, as it did with one copy. There are now two processes whose outage does that.
+Pruning what one copy has, once the disks are nearly full, would keep payments running at the price of one copy for that period. It is not built.
