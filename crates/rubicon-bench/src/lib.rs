@@ -19,7 +19,8 @@ pub use faults::{Action, Fault, Role, Selection, read_faults_file};
 pub use load::{Traffic, estimate_shard_weights};
 pub use options::{Part, RunOptions};
 pub use report::{
-    BlockInterval, ClassReport, FaultReport, FinalityGap, PartialReport, PaymentCounts,
-    Percentiles, PhaseReport, Report, RoleReport, SecondReport,
+    BlockInterval, ClassReport, FaultReport, FinalityGap, LastProcess, LatencyLimits,
+    PartialReport, PaymentCounts, Percentiles, PhaseReport, ProcessLoad, Report, RoleReport,
+    RoleTime, SecondReport, StepTime, TimeReport,
 };
 pub use workload::{Class, Distribution, Forwarding, Phase, Workload};

@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rubicon_node::{FaultSettings, NodeStatus};
+use rubicon_node::{FaultSettings, NodeStatus, Profile};
+use serde::de::DeserializeOwned;
 
 /// A blocking client. Each `admin_address` is a `host:port` from the topology.
 #[derive(Clone, Debug)]
@@ -21,10 +22,18 @@ impl AdminClient {
 
     /// Calls `GET /status`.
     pub fn get_status(&self, admin_address: &str) -> Result<NodeStatus> {
-        let url = format!("http://{admin_address}/status");
+        self.get_json(&format!("http://{admin_address}/status"))
+    }
+
+    /// Calls `GET /profile`, for the ticks from `from_ms` on.
+    pub fn get_profile(&self, admin_address: &str, from_ms: u64) -> Result<Profile> {
+        self.get_json(&format!("http://{admin_address}/profile?from_ms={from_ms}"))
+    }
+
+    fn get_json<T: DeserializeOwned>(&self, url: &str) -> Result<T> {
         let request = || -> Result<_> {
             Ok(serde_json::from_slice(
-                &self.0.get(&url).call()?.body_mut().read_to_vec()?,
+                &self.0.get(url).call()?.body_mut().read_to_vec()?,
             )?)
         };
         request().with_context(|| format!("GET {url} failed"))

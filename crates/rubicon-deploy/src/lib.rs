@@ -36,8 +36,8 @@ pub use local::{LocalCluster, LocalOptions};
 pub use opening_state::{ApplicationStates, OpeningAccounts};
 pub use ports::PortReservations;
 pub use rubicon_node::{
-    FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, RoleKind, SliceFault,
-    read_resident_bytes,
+    FINAL_STEP, FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, Profile,
+    ProfileCounters, RoleKind, SliceFault, TickSteps, read_resident_bytes,
 };
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};

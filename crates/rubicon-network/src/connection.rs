@@ -7,6 +7,7 @@
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -73,6 +74,8 @@ pub(crate) struct ConnectionContext<'a> {
     pub(crate) incarnation: u64,
     pub(crate) lane: Lane,
     pub(crate) reassembly: &'a ReassemblyBudget,
+    /// Counts the bytes sent to the peer's site.
+    pub(crate) site_sent_bytes: &'a AtomicU64,
     pub(crate) owner: &'a dyn ConnectionOwner,
 }
 
@@ -219,6 +222,7 @@ impl Connection {
             };
             incarnation = None;
             sent_bytes.increment(record.len() as u64);
+            (context.site_sent_bytes).fetch_add(record.len() as u64, Ordering::Relaxed);
             let timeout = Duration::from_micros(CLOSE_TIMEOUT_US);
             let result = context
                 .runtime

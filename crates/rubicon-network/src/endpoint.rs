@@ -51,6 +51,8 @@ pub(crate) struct Endpoint {
     /// The processes of `topology`.
     peers: RwLock<BTreeMap<NodeId, Arc<Peer>>>,
     pub(crate) unlisted: UnlistedSlot,
+    /// The bytes sent, by the name of the recipients' site.
+    pub(crate) site_counters: Mutex<BTreeMap<String, Arc<AtomicU64>>>,
     next_request_id: AtomicU64,
     is_partitioned: AtomicBool,
     delay_lines: RwLock<Option<DelayLines<(NodeId, Frame)>>>,
@@ -86,6 +88,7 @@ impl Endpoint {
             topology: watch::Sender::new(topology.clone()),
             peers: RwLock::default(),
             unlisted: UnlistedSlot::default(),
+            site_counters: Mutex::default(),
             // Random, so that a response to an earlier incarnation matches no request.
             next_request_id: AtomicU64::new(runtime.random_u64()),
             is_partitioned: AtomicBool::new(false),
@@ -429,6 +432,12 @@ impl LinkHost for Endpoint {
 
     fn is_partitioned(&self) -> bool {
         self.is_partitioned.load(Ordering::Relaxed)
+    }
+
+    fn get_site_counter(&self, peer: NodeId) -> Arc<AtomicU64> {
+        let topology = self.topology.borrow().clone();
+        let site = &topology.get_site_names()[topology.get_site(peer).index()];
+        Arc::clone(self.site_counters.lock().entry(site.clone()).or_default())
     }
 
     fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection> {

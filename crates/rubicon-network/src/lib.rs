@@ -30,8 +30,10 @@ mod tcp;
 mod transport;
 mod unlisted;
 
+use std::collections::BTreeMap;
 use std::future::Future;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -232,6 +234,13 @@ impl Network {
         self.is_reachable(peer)
             && (self.endpoint.get_peer(peer))
                 .is_some_and(|peer| lanes.iter().any(|lane| peer.get_link(*lane).is_connected()))
+    }
+
+    /// Returns the bytes sent so far, by the name of the recipients' site.
+    pub fn count_sent_bytes(&self) -> BTreeMap<String, u64> {
+        (self.endpoint.site_counters.lock().iter())
+            .map(|(site, counter)| (site.clone(), counter.load(Ordering::Relaxed)))
+            .collect()
     }
 
     /// Fault hook: everything that is sent to other processes leaves after `delay`.

@@ -46,6 +46,8 @@ pub(crate) trait LinkHost: Send + Sync + 'static {
     fn dialer(&self) -> &dyn Dialer;
     fn reassembly(&self) -> &ReassemblyBudget;
     fn is_partitioned(&self) -> bool;
+    /// The counter of the bytes sent to the site of `peer`.
+    fn get_site_counter(&self, peer: NodeId) -> Arc<AtomicU64>;
     /// Dispatches a frame from the authenticated peer `sender`.
     fn handle_frame(self: &Arc<Self>, sender: NodeId, frame: Frame) -> Result<(), Rejection>;
 }
@@ -360,6 +362,7 @@ impl Link {
                 incarnation: task_endpoint.incarnation(),
                 lane: link.lane,
                 reassembly: task_endpoint.reassembly(),
+                site_sent_bytes: &task_endpoint.get_site_counter(peer.address.id),
                 owner: &HostedLink {
                     endpoint: &task_endpoint,
                     link: &link,

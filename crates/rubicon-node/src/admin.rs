@@ -1,11 +1,11 @@
-//! The admin HTTP endpoints: `/health`, `/ready`, `/status`, `/metrics` and, on a test chain, `/faults`.
+//! The admin HTTP endpoints: `/health`, `/ready`, `/status`, `/metrics`, `/profile` and, on a test chain, `/faults`.
 
 use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{Query, State},
     http::StatusCode,
     routing::{get, post},
 };
@@ -16,7 +16,7 @@ use rubicon_types::Hash;
 
 use crate::{
     FaultSettings, NodeSetup, NodeStatus, ProcessUsage, RoleKind, disk_monitor::DiskMonitor,
-    lifecycle::ReadinessCheck, node_control::NodeControl, telemetry,
+    lifecycle::ReadinessCheck, node_control::NodeControl, profile, telemetry,
 };
 
 /// How often recorded samples are folded into their histograms, which bounds their memory.
@@ -42,6 +42,7 @@ pub(crate) struct Admin {
 impl Admin {
     /// Describes a process whose role has not started yet.
     pub fn new(runtime: Runtime, setup: Arc<NodeSetup>, metrics: PrometheusHandle) -> Self {
+        profile::start_profile(&runtime);
         Self {
             runtime,
             chain_id: setup.genesis.compute_chain_id(),
@@ -87,6 +88,7 @@ pub(crate) async fn serve_admin(admin: Admin) -> anyhow::Result<()> {
         loop {
             admin.runtime.sleep(METRICS_UPKEEP_INTERVAL).await;
             admin.metrics.run_upkeep();
+            profile::report_slow_ticks(admin.runtime.now_ms());
         }
     };
     tokio::join!(server, run_upkeep).1
@@ -138,7 +140,8 @@ fn create_router(admin: Admin) -> Router {
             "/status",
             get(async |admin: AdminState| Json(collect_status(&admin).await)),
         )
-        .route("/metrics", get(render_metrics));
+        .route("/metrics", get(render_metrics))
+        .route("/profile", get(collect_profile));
     if admin.setup.config.enable_fault_hooks {
         router = router.route("/faults", post(set_faults));
     }
@@ -177,6 +180,22 @@ async fn render_metrics(admin: AdminState) -> String {
     telemetry::update_process_gauges(&admin, &status, disk_space);
     let node_text = (admin.node.as_ref()).map(|node| node.collect_metrics(admin.runtime.now_ms()));
     admin.metrics.render() + &node_text.unwrap_or_default()
+}
+
+#[derive(serde::Deserialize)]
+struct ProfileQuery {
+    /// The first tick to list.
+    #[serde(default)]
+    from_ms: u64,
+}
+
+async fn collect_profile(admin: AdminState, query: Query<ProfileQuery>) -> Json<profile::Profile> {
+    let read = move || profile::read_profile(query.from_ms);
+    let mut profile = admin.runtime.run_blocking(read).await;
+    if let Some(node) = &admin.node {
+        profile.counters.sent_bytes = node.count_sent_bytes();
+    }
+    Json(profile)
 }
 
 async fn set_faults(admin: AdminState, Json(settings): Json<FaultSettings>) -> StatusCode {

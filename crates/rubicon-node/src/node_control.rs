@@ -1,5 +1,7 @@
 //! What the admin endpoints and the shutdown need from a [`Node`], whatever its application.
 
+use std::collections::BTreeMap;
+
 use rubicon_engine::Application;
 use rubicon_store::Store;
 
@@ -19,6 +21,9 @@ pub(crate) trait NodeControl: Send + Sync {
 
     /// Updates the gauges, and returns the text of the metrics that bypass the recorder.
     fn collect_metrics(&self, now_ms: u64) -> String;
+
+    /// Returns the bytes sent to peers, by the name of their site.
+    fn count_sent_bytes(&self) -> BTreeMap<String, u64>;
 
     fn set_faults(&self, settings: &FaultSettings);
 }
@@ -66,7 +71,15 @@ impl<A: Application> NodeControl for Node<A> {
 
     fn collect_metrics(&self, now_ms: u64) -> String {
         telemetry::update_shard_gauges(self, now_ms);
+        for (site, byte_count) in self.count_sent_bytes() {
+            metrics::counter!("rubicon_network_site_sent_bytes_total", "site" => site)
+                .absolute(byte_count);
+        }
         telemetry::render_hottest_accounts(self)
+    }
+
+    fn count_sent_bytes(&self) -> BTreeMap<String, u64> {
+        self.network.count_sent_bytes()
     }
 
     fn set_faults(&self, settings: &FaultSettings) {

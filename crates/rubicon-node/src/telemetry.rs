@@ -50,9 +50,12 @@ pub(crate) fn install_telemetry(format: LogFormat) -> Result<PrometheusHandle> {
         LogFormat::Text => subscriber.init(),
         LogFormat::Json => subscriber.json().flatten_event(true).init(),
     }
-    Ok(PrometheusBuilder::new()
+    let recorder = PrometheusBuilder::new()
         .set_buckets_for_metric(Matcher::Suffix("_seconds".into()), DURATION_BUCKETS_S)?
-        .install_recorder()?)
+        .build_recorder();
+    let handle = recorder.handle();
+    metrics::set_global_recorder(crate::profile::ProfileRecorder(recorder))?;
+    Ok(handle)
 }
 
 /// Sets the gauges of a process. They are read at each scrape, off the block path.

@@ -4,6 +4,7 @@ mod auditor;
 mod block_queue;
 mod chain;
 mod monitor;
+mod profiler;
 mod submitter;
 
 use std::sync::Arc;
@@ -112,6 +113,13 @@ pub async fn run_workload(workload: Workload, options: &RunOptions) -> Result<Pa
         }
         .run(),
     );
+    let profiles = Arc::default();
+    background.spawn(profiler::collect_profiles(
+        run.cluster.clone(),
+        run.part,
+        load.clone(),
+        Arc::clone(&profiles),
+    ));
     run.send_load(&load, submitters, &injector).await;
     run.errors.record(load.clock.check_wall_clock());
 
@@ -129,6 +137,7 @@ pub async fn run_workload(workload: Workload, options: &RunOptions) -> Result<Pa
         load: std::mem::take(&mut load.statistics.lock()),
         blocks: complete_samples(samples, &finality_times, start_unix_ms),
         usage: std::mem::take(&mut usage.lock()),
+        profiles: std::mem::take(&mut profiles.lock()),
         fault_start_times_unix_ms: injector.list_start_times_unix_ms(),
         audit,
         errors: std::mem::take(&mut run.errors.0.lock()),

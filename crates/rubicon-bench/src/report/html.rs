@@ -3,6 +3,8 @@
 use anyhow::Result;
 use plotters::prelude::*;
 
+use super::text::Summary;
+use super::time::TimeTable;
 use super::{Report, SecondReport};
 
 const PLOT_SIZE: (u32, u32) = (1000, 260);
@@ -70,8 +72,10 @@ const PLOTS: [(&str, &[Series]); 5] = [
 impl Report {
     /// Renders the summary and SVG plots over time, with each fault shaded.
     pub fn render_html(&self) -> Result<String> {
-        let escape = |text: &str| text.replace('&', "&amp;").replace('<', "&lt;");
-        let (name, summary) = (escape(&self.name), escape(&self.to_string()));
+        let (name, summary) = (
+            escape_text(&self.name),
+            escape_text(&Summary(self).to_string()),
+        );
         let mut page = format!(
             "<!doctype html>\n<meta charset=\"utf-8\">\n<title>{name}</title>\n\
              <body style=\"font-family: sans-serif\">\n<h1>{name}</h1>\n<pre>{summary}</pre>\n"
@@ -83,7 +87,7 @@ impl Report {
         for (title, series) in PLOTS {
             page += &format!("<h2>{title}</h2>\n{}\n", self.render_plot(series, 1)?);
         }
-        Ok(page)
+        Ok(page + "<h2>Where the time went</h2>\n" + &render_table(&TimeTable::new(&self.phases)))
     }
 
     fn render_plot(&self, series: &[Series], window_s: usize) -> Result<String> {
@@ -117,6 +121,26 @@ impl Report {
         }
         Ok(render_legend(series) + &svg)
     }
+}
+
+fn escape_text(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;")
+}
+
+fn render_table(table: &TimeTable<'_>) -> String {
+    let mut text =
+        String::from("<table border=1 cellpadding=4 style=\"border-collapse: collapse\">\n");
+    let column_count = table.rows.first().map_or(0, |(_, cells)| cells.len()) + 1;
+    for (label, cells) in &table.rows {
+        text += &match cells.is_empty() {
+            true => format!("<tr><th align=left colspan={column_count}>"),
+            false => "<tr><td>".into(),
+        };
+        text += &escape_text(label);
+        text.extend((cells.iter()).map(|cell| format!("<td align=right>{}", escape_text(cell))));
+        text += "\n";
+    }
+    text + "</table>\n"
 }
 
 /// The moving average over `window_s` seconds, with each point at the middle of its window.

@@ -7,6 +7,7 @@ mod html;
 mod partial;
 mod statistics;
 mod text;
+mod time;
 mod usage;
 
 use std::collections::BTreeMap;
@@ -22,6 +23,8 @@ pub(crate) use partial::PARTIAL_FORMAT_VERSION;
 pub use partial::PartialReport;
 pub(crate) use statistics::LoadStatistics;
 pub use statistics::PaymentCounts;
+pub(crate) use time::ServerProfile;
+pub use time::{LastProcess, LatencyLimits, ProcessLoad, RoleTime, StepTime, TimeReport};
 pub use usage::RoleReport;
 pub(crate) use usage::{GENERATOR_ROLE, UsageByRole, UsageSample};
 
@@ -92,6 +95,8 @@ pub struct PhaseReport {
     pub total: ClassReport,
     /// The good payments of each class.
     pub classes: BTreeMap<String, ClassReport>,
+    /// Where the time went.
+    pub time: TimeReport,
 }
 
 /// The cadence of a phase; zero if no block became final in it.
@@ -295,6 +300,7 @@ fn summarize_phase(
         ),
         debit_to_credit_ms: summarize_delays(credit_delays.map(|(_, delay_ms)| delay_ms)),
         signers_per_block: compute_mean(list_blocks().map(|block| block.signer_count.into())),
+        time: TimeReport::new(&run.workload, &run.profiles, index, span),
         total: summarize_class(&total_counts, &total_latency_ms),
         classes: (run.workload.classes.iter().zip(&load.classes))
             .map(|(class, load)| {

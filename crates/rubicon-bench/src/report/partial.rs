@@ -8,10 +8,10 @@ use rubicon_audit::ShardSummary;
 use rubicon_types::{Genesis, ShardSet};
 use serde::{Deserialize, Serialize};
 
-use super::{BlockSample, LoadStatistics, UsageByRole};
+use super::{BlockSample, LoadStatistics, ServerProfile, UsageByRole};
 use crate::workload::Workload;
 
-pub(crate) const PARTIAL_FORMAT_VERSION: u32 = 1;
+pub(crate) const PARTIAL_FORMAT_VERSION: u32 = 2;
 
 /// Histograms, block samples and audit summaries. Its size does not depend on the payment rate.
 #[derive(Debug, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct PartialReport {
     pub(crate) load: LoadStatistics,
     pub(crate) blocks: Vec<BlockSample>,
     pub(crate) usage: UsageByRole,
+    pub(crate) profiles: Vec<ServerProfile>,
     /// When each fault that this part injected hit its processes, by fault index.
     pub(crate) fault_start_times_unix_ms: BTreeMap<usize, u64>,
     pub(crate) audit: Vec<ShardSummary>,
@@ -99,6 +100,7 @@ impl PartialReport {
         for (role, usage) in part.usage {
             self.usage.entry(role).or_default().merge(&usage);
         }
+        self.profiles.extend(part.profiles);
         self.blocks.extend(part.blocks);
         self.fault_start_times_unix_ms
             .extend(part.fault_start_times_unix_ms);

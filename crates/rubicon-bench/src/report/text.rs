@@ -2,6 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use super::time::TimeTable;
 use super::{Percentiles, PhaseReport, Report};
 
 const MAX_PRINTED_VIOLATIONS: usize = 20;
@@ -82,6 +83,22 @@ impl Display for PhaseReport {
 /// The last line has the settled rate and p99 of the main phase, and the verdict.
 impl Display for Report {
     fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        let table = TimeTable::new(&self.phases);
+        write!(output, "where the time went\n{table}\n{}", Summary(self))
+    }
+}
+
+/// A report without its [`TimeTable`].
+pub(super) struct Summary<'a>(pub &'a Report);
+
+impl Display for Summary<'_> {
+    fn fmt(&self, output: &mut Formatter<'_>) -> fmt::Result {
+        self.0.write_summary(output)
+    }
+}
+
+impl Report {
+    fn write_summary(&self, output: &mut Formatter<'_>) -> fmt::Result {
         self.phases.iter().try_for_each(|phase| phase.fmt(output))?;
         for (role, usage) in &self.roles {
             let (rss_mib, disk_mib) = (usage.peak_rss_bytes >> 20, usage.peak_disk_bytes >> 20);
@@ -135,9 +152,7 @@ impl Display for Report {
             ),
         }
     }
-}
 
-impl Report {
     /// Finds the phase with the most good payments.
     fn find_main_phase(&self) -> Option<&PhaseReport> {
         self.phases

@@ -205,7 +205,7 @@ fn round_trips_between_sites_still_apply_after_a_site_has_restarted() {
         phase = [{ name = "steady", duration_s = 6, rate = 20, weights = { retail = 1 } }]
         fault = [{ at_s = 1, duration_s = 2, role = "site", site = "c", action = "kill" }]"#,
     );
-    let arguments = "bench workload.toml --report report.json --data-dir data";
+    let arguments = "bench workload.toml --report report.json --html report.html --data-dir data";
     let output = run_rubicon(directory.path(), &Vec::from_iter(arguments.split(' ')));
     assert!(output.status.success(), "{output:?}");
     let read_file = |name| std::fs::read_to_string(directory.path().join(name)).unwrap();
@@ -214,6 +214,20 @@ fn round_trips_between_sites_still_apply_after_a_site_has_restarted() {
     // The block travels to site c, and its vote back.
     let delay_ms = &report["phases"][0]["tick_to_final_ms"]["p50"];
     assert!(delay_ms.as_u64() >= Some(200), "{delay_ms}");
+    let time = &report["phases"][0]["time"];
+    let get_half_ms = |step: &str| time["roles"]["verifier"]["steps_ms"][step]["half"].as_u64();
+    assert!(get_half_ms("block_voted").is_some(), "{time}");
+    assert!(
+        get_half_ms("final") >= get_half_ms("block_voted").max(Some(200)),
+        "{time}"
+    );
+    assert!(time["site_bytes"]["a"]["c"].as_u64() > Some(0), "{time}");
+    assert!(
+        time["roles"]["verifier"]["max"]["sync_ms"].as_f64() > Some(0.0),
+        "{time}"
+    );
+    assert!(String::from_utf8_lossy(&output.stdout).contains("  a to c  "));
+    assert!(read_file("report.html").contains("<tr><td>a to c<td"));
     let log = read_file("data/nodes/verifier-2-0/log");
     assert_eq!(
         log.matches(r#"{"a": 100000, "b": 100000, "c": 0}"#).count(),
