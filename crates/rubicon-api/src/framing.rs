@@ -1,7 +1,7 @@
 //! Finds the sizes of gRPC messages from their headers, before their contents have arrived.
 
 /// A compression flag and a big-endian length.
-const MESSAGE_HEADER_BYTES: usize = 5;
+pub const MESSAGE_HEADER_BYTES: usize = 5;
 
 /// Finds the boundaries of gRPC messages.
 #[derive(Default)]

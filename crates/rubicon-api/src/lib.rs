@@ -11,6 +11,7 @@ mod key_file;
 mod locator;
 mod methods;
 pub mod proto;
+mod proxy_errors;
 pub mod response_budget;
 mod restart_epoch;
 mod summary;
@@ -18,7 +19,7 @@ mod time;
 
 pub use durable_file::{AtomicFile, sync_parent_directory, write_atomically};
 pub use error::{ClientError, ResumePoint};
-pub use framing::MessageParser;
+pub use framing::{MESSAGE_HEADER_BYTES, MessageParser};
 pub use key_file::{KeyFileError, is_key_file_exposed, read_key_file, write_key_file};
 pub use locator::{Refusal, parse_field};
 pub use methods::{METHOD_LIMITS, MethodLimits};

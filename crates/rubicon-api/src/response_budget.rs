@@ -18,7 +18,7 @@ use tonic::{
     transport::{Channel, Error},
 };
 
-use crate::MessageParser;
+use crate::{MessageParser, proxy_errors::convert_http_error};
 
 /// The request header in which a gateway names the client for which it calls, as a decimal number.
 pub const CLIENT_HEADER: &str = "rubicon-client";
@@ -81,7 +81,8 @@ impl Service<http::Request<Body>> for MeteredChannel {
 
     fn call(&mut self, mut request: http::Request<Body>) -> Self::Future {
         let Some(budget) = get_current_budget() else {
-            return Box::pin(self.0.call(request));
+            let response = self.0.call(request);
+            return Box::pin(async { response.await.map(convert_http_error) });
         };
         (request.headers_mut()).insert(CLIENT_HEADER, budget.client_id().into());
         let response = self.0.call(request);
@@ -93,7 +94,7 @@ impl Service<http::Request<Body>> for MeteredChannel {
                 budget,
             })
         };
-        Box::pin(async { Ok(response.await?.map(meter_body)) })
+        Box::pin(async { Ok(convert_http_error(response.await?).map(meter_body)) })
     }
 }
 

@@ -17,7 +17,7 @@ use crate::{
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
     sequences::SequenceAllocators,
-    server::Server,
+    server::{Server, is_protocol_error},
     stream::Predecessors,
 };
 
@@ -434,6 +434,10 @@ async fn fetch_chain_info(server: &Server) -> Result<ChainInfo, ClientError> {
     let call = stub.get_chain_info(GetChainInfoRequest {});
     let reason = match tokio::time::timeout(READ_TIMEOUT, call).await {
         Ok(Ok(response)) => return Ok(response.into_inner()),
+        Ok(Err(status)) if is_protocol_error(&status) => format!(
+            "{}; the server must speak HTTP/2, and a proxy must forward gRPC (grpc_pass in nginx)",
+            ClientError::from(status)
+        ),
         Ok(Err(status)) => ClientError::from(status).message,
         Err(_) => format!("no response within {READ_TIMEOUT:?}"),
     };

@@ -5,7 +5,7 @@ use std::{sync::OnceLock, time::Duration};
 use hyper_util::client::legacy::connect::{HttpConnector, dns::Name};
 use rubicon_runtime::name_cache::resolve_host;
 use tonic::{
-    Code,
+    Code, Status,
     service::interceptor::InterceptedService,
     transport::{ClientTlsConfig, Endpoint},
 };
@@ -128,6 +128,17 @@ impl Server {
         )
         .max_decoding_message_size(MAX_RESPONSE_BYTES)
     }
+}
+
+/// The HTTP/2 error that caused `status`, if the local transport made it.
+pub(crate) fn find_http2_error(status: &Status) -> Option<&h2::Error> {
+    std::iter::successors(std::error::Error::source(status), |error| error.source())
+        .find_map(|error| error.downcast_ref())
+}
+
+/// Whether the server's bytes were no HTTP/2, as those of an HTTP/1 proxy are.
+pub(crate) fn is_protocol_error(status: &Status) -> bool {
+    find_http2_error(status).is_some_and(|error| error.is_go_away() && error.is_library())
 }
 
 /// Exponential delays between attempts, short enough to notice a restarted server at once.

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use rubicon_listener::{Peers, PortConfig, TlsConfig};
+use rubicon_listener::{Peers, PortConfig, TlsConfig, TrustedProxies};
 use serde::{Deserialize, Serialize};
 
 /// TLS and limits. Every key is optional.
@@ -31,6 +31,8 @@ pub struct GatewayConfig {
     pub forward_interval_ms: u16,
     /// The origins of the web pages that may call the HTTP API, or `"*"` for all.
     pub allowed_origins: Vec<String>,
+    /// The proxies whose `X-Forwarded-For` header names a request's client.
+    pub trusted_proxies: TrustedProxies,
     /// Serve HTTPS instead of HTTP.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
@@ -56,6 +58,7 @@ impl Default for GatewayConfig {
             submit_timeout_ms: 20_000,
             forward_interval_ms: 20,
             allowed_origins: Vec::new(),
+            trusted_proxies: TrustedProxies::from_localhost(),
             tls: None,
             peers: None,
             fork_file: None,

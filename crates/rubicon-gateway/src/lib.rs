@@ -32,7 +32,7 @@ use crate::{
     unexecuted::UnexecutedPayments,
 };
 pub use config::GatewayConfig;
-pub use rubicon_listener::TlsConfig;
+pub use rubicon_listener::{TlsConfig, TrustedProxies};
 
 const STATUS_AFTER_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a single submission is repeated while it is refused as `expiring`. Its shard's next
@@ -79,6 +79,7 @@ impl Gateway {
                 max_buffered_mib: config.max_buffered_mib,
                 tls: config.tls.clone(),
                 peers: config.peers.clone(),
+                trusted_proxies: config.trusted_proxies.clone(),
                 ..PortConfig::default()
             })?,
             limits: Limits::new(&config),

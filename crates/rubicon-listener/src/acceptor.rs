@@ -25,7 +25,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Limit, TlsConfig, TlsError, caller::Connection, connection::ConnectionService,
+    Limit, TlsConfig, TlsError, TrustedProxies, caller::Connection, connection::ConnectionService,
     large_answer::LargeAnswer, shares::Capacity, tls::Certificate,
 };
 
@@ -52,6 +52,8 @@ pub struct PortConfig {
     pub tls: Option<TlsConfig>,
     /// The processes for which the port reserves capacity.
     pub peers: Option<Peers>,
+    /// The proxies whose clients each get their own share of the limits.
+    pub trusted_proxies: TrustedProxies,
 }
 
 impl Default for PortConfig {
@@ -62,6 +64,7 @@ impl Default for PortConfig {
             max_buffered_mib: 384,
             tls: None,
             peers: None,
+            trusted_proxies: TrustedProxies::default(),
         }
     }
 }
@@ -86,6 +89,7 @@ pub(crate) struct Port {
     pub work_count: AtomicUsize,
     pub drain_deadline: CancellationToken,
     pub drained: CancellationToken,
+    pub trusted_proxies: TrustedProxies,
     is_draining: AtomicBool,
     peers: Option<Peers>,
     /// The processes for which the port reserves capacity, and whether each is a gateway.
@@ -122,6 +126,7 @@ impl Port {
             is_draining: AtomicBool::new(false),
             node_ids: watch::Sender::new(node_ids.unwrap_or_default()),
             peers: config.peers,
+            trusted_proxies: config.trusted_proxies,
         })
     }
 

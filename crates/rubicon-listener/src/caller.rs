@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use crate::{Permit, PortConfig, acceptor::Port, shares::Priority};
+use crate::{Permit, PortConfig, acceptor::Port, proxies::get_stream_token, shares::Priority};
 
 tokio::task_local! {
     static CURRENT: Caller;
@@ -35,12 +35,17 @@ fn identify_client(address: IpAddr) -> ClientId {
     HASHER.hash_one(rubicon_runtime::socket::get_client_prefix(address)) as ClientId
 }
 
-/// The state of a TCP connection that decides whether it is closed to make room for another.
+/// The state of a TCP connection that decides whether it is closed to make room for another. Each
+/// request that a trusted proxy forwards counts as a connection of its client.
 pub(crate) struct Connection {
     pub port: Arc<Port>,
     pub client: ClientId,
     pub number: u32,
     pub closed: CancellationToken,
+    /// Whether the peer is a trusted proxy.
+    pub is_proxy: bool,
+    /// The proxy's connection, if this is a forwarded request.
+    parent: Option<Arc<Connection>>,
     /// The number of [`WorkGuard`]s.
     work_count: AtomicUsize,
     active_at_us: AtomicU64,
@@ -48,15 +53,38 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(port: Arc<Port>, address: IpAddr) -> Arc<Self> {
-        static NEXT_NUMBER: AtomicU32 = AtomicU32::new(1);
         Arc::new(Self {
+            is_proxy: port.trusted_proxies.contains(address),
+            ..Self::create(port, address, CancellationToken::new())
+        })
+    }
+
+    /// Creates the connection of one request that this proxy forwards for the client at `address`.
+    /// Evicting it resets the request's HTTP/2 stream, or closes its HTTP/1 connection.
+    pub fn create_forwarded(self: &Arc<Self>, address: IpAddr) -> Arc<Self> {
+        let closed = get_stream_token().unwrap_or_else(|| self.closed.clone());
+        Arc::new(Self {
+            parent: Some(self.clone()),
+            ..Self::create(self.port.clone(), address, closed)
+        })
+    }
+
+    fn create(port: Arc<Port>, address: IpAddr, closed: CancellationToken) -> Self {
+        static NEXT_NUMBER: AtomicU32 = AtomicU32::new(1);
+        Self {
             port,
             client: identify_client(address),
             number: NEXT_NUMBER.fetch_add(1, Relaxed),
-            closed: CancellationToken::new(),
+            closed,
+            is_proxy: false,
+            parent: None,
             work_count: AtomicUsize::new(0),
             active_at_us: get_monotonic_us().into(),
-        })
+        }
+    }
+
+    fn iter_with_parent(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.parent.as_deref())
     }
 
     /// Whether the client is waiting for an answer.
@@ -74,7 +102,10 @@ impl Connection {
     }
 
     pub fn record_activity(&self) {
-        self.active_at_us.store(get_monotonic_us(), Relaxed);
+        let time_us = get_monotonic_us();
+        for connection in self.iter_with_parent() {
+            connection.active_at_us.store(time_us, Relaxed);
+        }
     }
 }
 
@@ -144,7 +175,9 @@ impl Caller {
     /// Records that the caller waits for an answer, until the guard is dropped. Its connection is then
     /// the last to be closed for another, and a drain waits for it.
     pub fn begin_work(&self) -> WorkGuard {
-        self.connection.work_count.fetch_add(1, Relaxed);
+        for connection in self.connection.iter_with_parent() {
+            connection.work_count.fetch_add(1, Relaxed);
+        }
         self.connection.port.work_count.fetch_add(1, Relaxed);
         WorkGuard(self.connection.clone())
     }
@@ -161,7 +194,9 @@ pub struct WorkGuard(Arc<Connection>);
 impl Drop for WorkGuard {
     fn drop(&mut self) {
         self.0.record_activity();
-        self.0.work_count.fetch_sub(1, Relaxed);
+        for connection in self.0.iter_with_parent() {
+            connection.work_count.fetch_sub(1, Relaxed);
+        }
         self.0.port.work_count.fetch_sub(1, Relaxed);
     }
 }

@@ -16,7 +16,7 @@ use axum::{
 };
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
-    rt::{TokioExecutor, TokioIo, TokioTimer},
+    rt::{TokioIo, TokioTimer},
     server::conn::auto,
 };
 use parking_lot::Mutex;
@@ -40,17 +40,23 @@ use crate::{
     Caller, Permit,
     caller::Connection,
     large_answer::LargeAnswer,
+    proxies::StreamExecutor,
     request_body::{BodyOutcome, Framing, RequestBody},
     response_body::ResponseBody,
     shares::Priority,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long an HTTP/1 connection may wait for a request's head. A proxy must be the side that closes
+/// an idle connection, or a request that crosses the close fails. Proxies keep one for up to 600 s.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(650);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
 pub(crate) const STREAM_WINDOW_BYTES: u32 = 4 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 16 << 20;
-/// The largest HTTP/2 frame and HTTP/1 request head. The connection limit bounds these buffers.
+/// Far above the stream window, so that one client's unread streams cannot stall a proxy's other clients.
+const PROXY_WINDOW_BYTES: u32 = 1 << 30;
+/// The largest HTTP/2 frame and request head. The connection limit bounds these buffers.
 const MAX_READ_BUFFER_BYTES: u32 = 32 << 10;
 /// The charge for a request's task, headers and initial buffers.
 const REQUEST_BYTES: usize = 24 << 10;
@@ -105,7 +111,7 @@ impl ConnectionService {
                     Box::pin(self.serve_requests(stream)).await
                 }
                 None => {
-                    timeout(HANDSHAKE_TIMEOUT, stream.readable()).await??;
+                    timeout(IDLE_TIMEOUT, stream.readable()).await??;
                     Box::pin(self.serve_requests(stream)).await
                 }
             }
@@ -118,10 +124,13 @@ impl ConnectionService {
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
-        let mut builder = auto::Builder::new(TokioExecutor::new());
+        // `journal/proxies.md` lists the libraries' other defaults, and why they stay.
+        let is_proxy = self.connection.is_proxy;
+        let mut builder = auto::Builder::new(StreamExecutor { is_proxy });
         builder
             .http1()
             .timer(TokioTimer::new())
+            .header_read_timeout(IDLE_TIMEOUT)
             .max_buf_size(MAX_READ_BUFFER_BYTES as usize)
             // Queued chunks keep their charge, and copies of them would not.
             .writev(true);
@@ -132,7 +141,17 @@ impl ConnectionService {
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            // By default, 20 cancelled requests in one read end the connection.
+            .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
+            .max_header_list_size(MAX_READ_BUFFER_BYTES)
             .max_frame_size(MAX_READ_BUFFER_BYTES);
+        if is_proxy {
+            builder
+                .http2()
+                .initial_connection_window_size(PROXY_WINDOW_BYTES)
+                // By default, the 1,025th stream error in a connection's lifetime ends it.
+                .max_local_error_reset_streams(None);
+        }
         let service = service_fn(|request| self.clone().handle_request(request));
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         let result = tokio::select! {
@@ -179,7 +198,10 @@ impl ConnectionService {
         };
         self.connection.record_activity();
         let caller = self.authenticate_request(request.headers());
-        let _permit = caller.reserve_bytes(REQUEST_BYTES)?;
+        let head_bytes: usize = (request.headers().iter())
+            .map(|(name, value)| name.as_str().len() + value.len())
+            .sum();
+        let _permit = caller.reserve_bytes(REQUEST_BYTES.max(2 * head_bytes))?;
         let outcome = Arc::new(BodyOutcome::default());
         let (head, body) = request.into_parts();
         let body = RequestBody::new(body, framing, caller.clone(), Arc::downgrade(&outcome))?;
@@ -213,10 +235,19 @@ impl ConnectionService {
             forwarded_client: (peer.filter(|(_, is_gateway)| *is_gateway))
                 .and_then(|_| headers.get(CLIENT_HEADER)?.to_str().ok()?.parse().ok()),
         };
+        let port = &self.connection.port;
+        if self.connection.is_proxy
+            && let Some(address) = port.trusted_proxies.find_client(headers)
+        {
+            // A credential would give its reserve to a connection that other clients share.
+            return Caller {
+                connection: self.connection.create_forwarded(address),
+                ..create_caller(None)
+            };
+        }
         let Some(credential) = headers.get(CREDENTIAL_HEADER) else {
             return create_caller(None);
         };
-        let port = &self.connection.port;
         let (verified, key) = (self.credential).get_or_init(|| {
             (
                 credential.clone(),

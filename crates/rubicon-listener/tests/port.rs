@@ -15,7 +15,7 @@ use futures::{
 };
 use rubicon_api::credential::{CREDENTIAL_HEADER, create_credential};
 use rubicon_listener::{
-    Acceptor, Caller, Limit, Peers, PortConfig, UnansweredPayments, bind_listener,
+    Acceptor, Caller, Limit, Peers, PortConfig, TrustedProxies, UnansweredPayments, bind_listener,
 };
 use rubicon_types::{Hash, SecretKey};
 use tokio::{
@@ -316,5 +316,90 @@ async fn stream_waits_at_the_byte_budget_until_results_free_enough() {
     for (result_count, expected) in [(0, false), (5, false), (1, true)] {
         unanswered.remove_payments(result_count);
         assert_eq!(futures::poll!(&mut second).is_ready(), expected);
+    }
+}
+
+fn create_proxied_request(path: &str, client: &str) -> Request<()> {
+    let request = Request::get(format!("http://server{path}"));
+    request.header("x-forwarded-for", client).body(()).unwrap()
+}
+
+async fn connect_http2(address: SocketAddr) -> h2::client::SendRequest<Bytes> {
+    let (sender, connection) = (h2::client::handshake(send_text(address, "").await).await).unwrap();
+    tokio::spawn(connection);
+    sender.ready().await.unwrap()
+}
+
+#[tokio::test]
+async fn eviction_on_a_trusted_proxys_connection_resets_one_stream() {
+    for (trusted_proxies, expected_statuses) in [
+        (TrustedProxies::from_localhost(), [200, 200, 429, 200]),
+        (TrustedProxies::default(), [200, 200, 429, 429]),
+    ] {
+        let exports = Limit::new("max_exports", 2);
+        let export_blocks = async move || match exports.acquire_subscription() {
+            Ok(permit) => Ok(Body::from_stream(
+                permit.attach(stream::pending::<Result<Bytes, tonic::Status>>()),
+            )),
+            Err(_) => Err(axum::http::StatusCode::TOO_MANY_REQUESTS),
+        };
+        let config = PortConfig {
+            trusted_proxies,
+            ..create_small_config()
+        };
+        let (_, address) = start_port(config, Router::new().route("/export", get(export_blocks)));
+        let (mut sender, mut bodies) = (connect_http2(address).await, Vec::new());
+        let clients = ["192.0.2.1", "192.0.2.1", "192.0.2.1", "192.0.2.2"];
+        for (client, expected) in clients.into_iter().zip(expected_statuses) {
+            let request = create_proxied_request("/export", client);
+            let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+            assert_eq!(response.status(), expected);
+            bodies.push(response.into_body());
+        }
+        if expected_statuses[3] == 200 {
+            let error = timeout(TIMEOUT, bodies[0].data()).await.unwrap();
+            assert!(error.unwrap().unwrap_err().is_reset());
+            assert!(futures::poll!(std::pin::pin!(bodies[1].data())).is_pending());
+        }
+    }
+}
+
+#[tokio::test]
+async fn shared_connection_survives_cancelled_requests_and_large_headers() {
+    let (_, address) = start_port(create_small_config(), Router::new().route("/ok", get("ok")));
+    let mut sender = connect_http2(address).await;
+    let mut request = create_proxied_request("/ok", "192.0.2.1");
+    let cookie = "a".repeat(8000).parse().unwrap();
+    for name in ["a", "b", "c"] {
+        (request.headers_mut()).insert(name, axum::http::HeaderValue::clone(&cookie));
+    }
+    let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+    assert_eq!(response.status(), 200);
+    for _ in 0..100 {
+        let request = create_proxied_request("/ok", "192.0.2.1");
+        let (_response, mut stream) = sender.send_request(request, false).unwrap();
+        stream.send_reset(h2::Reason::CANCEL);
+        sender = sender.ready().await.unwrap();
+    }
+    let request = create_proxied_request("/ok", "192.0.2.2");
+    let response = sender.send_request(request, true).unwrap().0.await.unwrap();
+    assert_eq!(response.status(), 200);
+}
+
+#[tokio::test]
+async fn idle_connection_outlasts_a_proxys_idle_timeout() {
+    let (_, address) = start_port(create_small_config(), Router::new().route("/ok", get("")));
+    let request = "GET /ok HTTP/1.1\r\nhost: server\r\n\r\n";
+    let (unused, mut used) = (send_text(address, "").await, send_text(address, request).await);
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(used.read_u8().await.unwrap());
+    }
+    tokio::time::pause();
+    tokio::time::sleep(Duration::from_secs(600)).await;
+    tokio::time::resume();
+    for mut stream in [unused, used] {
+        stream.write_all(request.as_bytes()).await.unwrap();
+        assert_eq!(read_status(&mut stream).await, Some(200));
     }
 }

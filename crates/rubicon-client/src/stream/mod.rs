@@ -4,6 +4,7 @@
 //! lost connection or an owner change resends the unanswered payments in order. Its *prover* derives
 //! each result from evidence, and waits for the credits.
 
+mod call_limit;
 mod evidence_budget;
 mod lane;
 mod pacing;
@@ -11,7 +12,10 @@ mod predecessors;
 mod prover;
 mod send_queue;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use rubicon_ledger::SignedPayment;
@@ -102,6 +106,7 @@ pub struct PaymentSender {
     capacity: Arc<Semaphore>,
     evidence_budget: EvidenceBudget,
     results: mpsc::UnboundedSender<ResultBatch>,
+    failure: Arc<OnceLock<ClientError>>,
 }
 
 /// The receiving half of a stream. Dropping it closes the stream and abandons the results.
@@ -109,6 +114,7 @@ pub struct PaymentSender {
 pub struct ResultReceiver {
     results: mpsc::UnboundedReceiver<ResultBatch>,
     capacity: Arc<Semaphore>,
+    failure: Arc<OnceLock<ClientError>>,
 }
 
 type Batch = (Vec<Submission>, Capacity);
@@ -133,8 +139,14 @@ impl Client {
             capacity: capacity.clone(),
             evidence_budget: EvidenceBudget::default(),
             results: result_sender,
+            failure: Arc::default(),
         };
-        (sender, ResultReceiver { results, capacity })
+        let receiver = ResultReceiver {
+            results,
+            capacity,
+            failure: sender.failure.clone(),
+        };
+        (sender, receiver)
     }
 }
 
@@ -203,6 +215,7 @@ impl PaymentSender {
                 self.options,
                 batches,
                 answer_sender,
+                self.failure.clone(),
             );
             tokio::spawn(lane.run());
             tokio::spawn(
@@ -238,6 +251,12 @@ impl ResultReceiver {
     /// Like [`recv`](Self::recv), with the evidence of the results that did not wait for credits.
     pub async fn recv_with_evidence(&mut self) -> Option<SubmitResponse> {
         self.results.recv().await.map(|(response, ..)| response)
+    }
+
+    /// Fails with the cause once a gateway, or a proxy before it, has denied the stream. The payments
+    /// that were unanswered then are refused with `UNAVAILABLE`.
+    pub fn check_failure(&self) -> Result<(), ClientError> {
+        self.failure.get().cloned().map_or(Ok(()), Err)
     }
 }
 
@@ -278,7 +297,7 @@ mod tests {
     async fn waiting_results_are_received_together() {
         let (sender, results) = mpsc::unbounded_channel();
         let capacity = Arc::new(Semaphore::new(0));
-        let mut receiver = ResultReceiver { results, capacity };
+        let mut receiver = ResultReceiver { results, capacity, failure: Arc::default() };
         for _ in 0..MAX_MERGED_RESULTS + 3 {
             let response = SubmitResponse {
                 results: vec![PaymentResult::default()],

@@ -102,6 +102,11 @@ impl SendQueue {
         !self.resends.is_empty() || !self.unsent.is_empty()
     }
 
+    /// Whether a payment of the current call has no result.
+    pub(super) fn has_unanswered(&self) -> bool {
+        !self.sent.is_empty()
+    }
+
     /// Whether a payment waits for [`start_round`](Self::start_round).
     pub fn has_held(&self) -> bool {
         self.held_count > 0
@@ -174,12 +179,18 @@ impl SendQueue {
 
     /// Takes the next payments to send. There are none if all unsent ones had to be held.
     pub fn take_request(&mut self) -> SubmitRequest {
+        self.take_request_within(usize::MAX)
+    }
+
+    /// Like [`take_request`](Self::take_request). Only the last payment can exceed `max_bytes`.
+    pub(super) fn take_request_within(&mut self, max_bytes: usize) -> SubmitRequest {
+        let max_bytes = max_bytes.min(MAX_REQUEST_PAYLOAD_BYTES >> (2 * self.size_reduction_count));
         let mut request = SubmitRequest {
             wait_level: WaitLevel::Debited.into(),
             ..SubmitRequest::default()
         };
         let mut byte_count = 0;
-        while byte_count < MAX_REQUEST_PAYLOAD_BYTES >> (2 * self.size_reduction_count)
+        while byte_count < max_bytes
             && let Some(mut entry) = self.take_sendable()
         {
             let index = self.predecessors.lock_index();
@@ -239,6 +250,18 @@ impl SendQueue {
                 .remove_submission(self.get_key(&entry), &entry.submission.payment);
         }
         Some(entry.submission)
+    }
+
+    /// Removes every payment.
+    pub(super) fn take_submissions(&mut self) -> Vec<Submission> {
+        let empty = Self::new(self.chain_id, self.predecessors.clone());
+        let mut queue = std::mem::replace(self, empty);
+        let held = (queue.senders.drain()).flat_map(|(_, sender)| sender.held.into_values());
+        let entries = (queue.sent.drain(..).flatten())
+            .chain(queue.resends.drain(..))
+            .chain(queue.unsent.drain(..))
+            .chain(held);
+        entries.map(|entry| entry.submission).collect()
     }
 
     fn should_resend(&self, entry: &Entry, reason: Reason) -> bool {

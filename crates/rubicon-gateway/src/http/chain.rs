@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use utoipa::{IntoParams, ToSchema};
 
-use super::{ApiError, Path, Query, accounts::StateQuery};
+use super::{ApiError, Path, Query, UNBUFFERED_HEADER, accounts::StateQuery};
 use crate::{Gateway, activity::Sample};
 
 /// Converting a large block takes a core for a noticeable time, so few do so at once.
@@ -186,6 +186,7 @@ pub(super) async fn export_blocks(
     });
     Ok((
         [(CONTENT_TYPE, "application/jsonl")],
+        query.follow.then_some([UNBUFFERED_HEADER]),
         to_height.map(|height| [(LAST_HEIGHT_HEADER, height)]),
         Body::from_stream(produce_in_task(lines)),
     ))

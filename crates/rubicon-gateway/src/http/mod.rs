@@ -25,6 +25,8 @@ use crate::Gateway;
 
 /// Room for the largest payment with generous white space.
 const MAX_BODY_BYTES: usize = 128 << 10;
+/// Without it, nginx holds the items of a stream back until its buffer is full.
+const UNBUFFERED_HEADER: (&str, &str) = ("x-accel-buffering", "no");
 
 #[derive(OpenApi)]
 #[openapi(

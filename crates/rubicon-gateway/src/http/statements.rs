@@ -27,7 +27,7 @@ use rubicon_types::Address;
 use serde::Deserialize;
 use utoipa::IntoParams;
 
-use super::{ApiError, Path, Query};
+use super::{ApiError, Path, Query, UNBUFFERED_HEADER};
 use crate::Gateway;
 
 /// Carries a statement's `gaps` beside its CSV form.
@@ -191,9 +191,8 @@ pub(super) async fn watch_account(
             .event("error")
             .json_data(ApiError::from(error)),
     });
-    // Without the header, nginx holds the events back in its buffer.
     Ok((
-        [("x-accel-buffering", "no")],
+        [UNBUFFERED_HEADER],
         Sse::new(events).keep_alive(KeepAlive::default()),
     ))
 }

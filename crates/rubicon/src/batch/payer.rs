@@ -329,6 +329,7 @@ impl Payer<'_> {
                             .into_iter()
                             .map(|result| (attempts[result.index as usize], result));
                         final_count += self.record_results(results.collect())?;
+                        receiver.check_failure()?;
                     }
                     Ok(None) => return Ok(final_count),
                     // A collator holds unfunded payments without an answer. The next round names the cause.

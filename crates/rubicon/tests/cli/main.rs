@@ -21,6 +21,7 @@ mod paused_readers;
 mod pay_once;
 mod payment_order;
 mod payment_records;
+mod proxies;
 mod reconfigure;
 mod recovery;
 mod restores;
