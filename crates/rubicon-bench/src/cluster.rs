@@ -45,7 +45,7 @@ impl Cluster {
     /// Generates the workload's chain, starts its processes and waits until they are ready.
     pub async fn start_local(workload: &Workload, options: &RunOptions) -> Result<Self> {
         let spec = ChainSpec {
-            gateway_count: 0,
+            gateway_count: options.wallet_options.wallets.is_some().into(),
             indexer_count: options.indexer.into(),
             archiver_count: options.archiver.into(),
             ..workload.to_chain_spec()

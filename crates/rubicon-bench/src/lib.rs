@@ -14,7 +14,7 @@ mod run_directory;
 mod timeline;
 mod workload;
 
-pub use driver::run_workload;
+pub use driver::{WalletOptions, WalletProtocol, run_workload};
 pub use faults::{Action, Fault, Role, Selection, read_faults_file};
 pub use load::{Traffic, estimate_shard_weights};
 pub use options::{Part, RunOptions};

@@ -7,6 +7,8 @@ use std::str::FromStr;
 use anyhow::{Context, ensure};
 use rubicon_types::ShardSet;
 
+use crate::WalletOptions;
+
 /// The settings of [`run_workload`](crate::run_workload).
 #[derive(Clone, Debug, clap::Args)]
 pub struct RunOptions {
@@ -80,6 +82,10 @@ pub struct RunOptions {
     /// How far the servers' clocks may be ahead of this machine's, for the audit.
     #[arg(long, value_name = "MS", default_value_t = 250, value_parser = clap::value_parser!(u64).range(..1 << 32), help_heading = "Running cluster")]
     pub max_clock_skew_ms: u64,
+
+    /// How independent wallets send the load instead of streams.
+    #[command(flatten)]
+    pub wallet_options: WalletOptions,
 }
 
 /// One generator machine's share of a run.

@@ -136,6 +136,9 @@ pub enum Distribution {
     /// An ordinary account of the sender's shard.
     #[serde(deserialize_with = "refuse_keys")]
     SameShard,
+    /// Each ordinary account of a shard in turn, so that its payments are evenly spaced.
+    #[serde(deserialize_with = "refuse_keys")]
+    RoundRobin,
     /// A new, unfunded account each time.
     #[serde(deserialize_with = "refuse_keys")]
     Fresh,
@@ -429,7 +432,7 @@ impl Distribution {
                 shard.map_or(Ok(()), check_shard)
             }
             Self::OneShard { shard } => check_shard(*shard),
-            Self::Uniform | Self::SameShard | Self::Fresh => Ok(()),
+            Self::Uniform | Self::SameShard | Self::RoundRobin | Self::Fresh => Ok(()),
         }
     }
 }

@@ -6,6 +6,7 @@ mod chain;
 mod monitor;
 mod profiler;
 mod submitter;
+mod wallets;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -31,6 +32,8 @@ use auditor::OnlineAudit;
 use chain::FinalityTimes;
 use monitor::Monitor;
 use submitter::{LoadContext, Submitter};
+use wallets::Wallets;
+pub use wallets::{WalletOptions, WalletProtocol};
 
 /// The time for the submitters to connect before the first phase starts.
 const CONNECT_DELAY_MS: u64 = 200;
@@ -213,11 +216,19 @@ impl<'a> Run<'a> {
         audit.catch_up(&summary, self.timeout).await?;
         self.set_forwarding_rules(&mut generators).await?;
         let submit_clients = self.connect_submit_clients().await?;
+        let gateway_urls = match self.options.gateway.as_slice() {
+            [] => &client.chain_info().gateway_urls,
+            urls => urls,
+        };
+        let (wallet_options, errors) = (&self.options.wallet_options, self.errors.clone());
+        let wallets =
+            Wallets::connect(wallet_options, gateway_urls, *client.chain_id(), errors).await?;
         let submitters = (generators.into_iter().zip(answer_senders))
             .zip(submit_clients.iter().cycle())
             .map(|((generator, answers), client)| {
                 Submitter::connect(
                     client,
+                    wallets.as_ref(),
                     &self.workload.classes,
                     generator,
                     answers,
@@ -307,7 +318,11 @@ impl<'a> Run<'a> {
             clock: RunClock::new(start_unix_ms),
             statistics: Mutex::new(LoadStatistics::new(&timeline, self.workload.classes.len())),
             timeline,
-            batch_interval_us: self.options.batch_interval_ms * 1000,
+            batch_interval_us: match self.options.wallet_options.wallets {
+                // The resolution of the timer, since wallets do not send together.
+                Some(_) => 1000,
+                None => self.options.batch_interval_ms * 1000,
+            },
             max_clock_skew_ms: if self.cluster.get_local().is_some() {
                 0
             } else {

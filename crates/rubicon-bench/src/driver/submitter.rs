@@ -3,15 +3,18 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use futures::StreamExt;
+use futures::stream::{self, BoxStream};
 use parking_lot::Mutex;
 use rubicon_audit::{AnswerStatus, ClientAnswer};
 use rubicon_client::proto::{PaymentResult, PaymentStatus};
-use rubicon_client::{Client, PaymentSender, ResultReceiver, StreamOptions};
+use rubicon_client::{Client, PaymentSender, StreamOptions};
 use rubicon_types::ShardId;
 use slab::Slab;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 
+use super::wallets::{WalletSender, Wallets};
 use crate::load::{ShardGenerator, Submission, SubmissionKind};
 use crate::report::LoadStatistics;
 use crate::timeline::{RunClock, Timeline, get_unix_us};
@@ -37,6 +40,8 @@ pub(super) struct LoadContext {
     pub max_clock_skew_ms: u64,
 }
 
+type ResultBatches = BoxStream<'static, Vec<PaymentResult>>;
+
 /// The submissions without an answer, by their SDK tag.
 type Unanswered = Arc<Mutex<Slab<Submission>>>;
 
@@ -46,6 +51,8 @@ struct Connections {
     /// Each class's index in `senders`.
     class_connections: Vec<usize>,
     senders: Vec<PaymentSender>,
+    /// Takes every payment instead of `senders`.
+    wallets: Option<WalletSender>,
     unanswered: Unanswered,
 }
 
@@ -53,7 +60,7 @@ struct Connections {
 pub(super) struct Submitter {
     generator: ShardGenerator,
     connections: Connections,
-    receivers: Vec<ResultReceiver>,
+    receivers: Vec<ResultBatches>,
     /// Takes the final answers to the audit.
     answers: mpsc::Sender<Vec<ClientAnswer>>,
 }
@@ -62,6 +69,7 @@ impl Submitter {
     /// Starts connecting. `local_shard_count` is the number of submitters in this process.
     pub fn connect(
         client: &Client,
+        wallets: Option<&Arc<Wallets>>,
         classes: &[Class],
         generator: ShardGenerator,
         answers: mpsc::Sender<Vec<ClientAnswer>>,
@@ -77,18 +85,24 @@ impl Submitter {
             .map(|class| class.connection.into())
             .collect();
         let duplicate_connection = class_connections.iter().max().map_or(0, |last| last + 1);
-        let (mut senders, receivers): (Vec<_>, _) = (0..=duplicate_connection)
+        let (mut senders, receivers): (Vec<_>, Vec<_>) = (0..=duplicate_connection)
             .map(|_| client.open_stream(options))
             .unzip();
-        for &connection in &class_connections {
+        let (wallets, wallet_results) = wallets.map(Wallets::open_sender).unzip();
+        for &connection in class_connections.iter().filter(|_| wallets.is_none()) {
             senders[connection].connect_shard(shard)?;
         }
+        let stream_results = receivers.into_iter().map(|receiver| {
+            stream::unfold(receiver, async |mut receiver| Some((receiver.recv().await?, receiver))).boxed()
+        });
+        let receivers = stream_results.chain(wallet_results).collect();
         Ok(Self {
             generator,
             connections: Connections {
                 shard,
                 class_connections,
                 senders,
+                wallets,
                 unanswered: Unanswered::default(),
             },
             receivers,
@@ -132,6 +146,14 @@ impl Connections {
                     sent_us,
                 );
             }
+        }
+        if let Some(wallets) = &self.wallets {
+            for submission in due {
+                let payment = submission.payment.clone();
+                let tag = self.unanswered.lock().insert(submission);
+                wallets.send_payment(tag as u64, payment).await?;
+            }
+            return Ok(());
         }
         let mut batches = vec![Vec::new(); self.senders.len()];
         {
@@ -184,12 +206,12 @@ async fn wait_until(clock: &RunClock, time_us: u64) {
 }
 
 async fn receive_answers(
-    mut receiver: ResultReceiver,
+    mut receiver: ResultBatches,
     unanswered: Unanswered,
     context: Arc<LoadContext>,
     answers: mpsc::Sender<Vec<ClientAnswer>>,
 ) -> Result<()> {
-    while let Some(results) = receiver.recv().await {
+    while let Some(results) = receiver.next().await {
         let received_us = context.clock.get_elapsed_us();
         // The audit compares this with chain times, so it must follow any step of the wall clock.
         let received_at_ms = get_unix_us().div_ceil(1000) + context.max_clock_skew_ms;

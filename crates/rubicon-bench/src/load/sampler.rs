@@ -1,6 +1,6 @@
 //! Draws senders, given their shard, and receivers from a workload's distributions.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_distr::{Zipf, weighted::WeightedAliasIndex};
@@ -20,6 +20,8 @@ pub(super) enum SenderSampler {
     /// Draws an index into the shard's ordinary accounts.
     Weighted(WeightedAliasIndex<f64>),
     OneOf(Vec<Account>),
+    /// The index of the last drawn ordinary account.
+    RoundRobin(usize),
     /// The unused senders of the last derived batch, with their key indexes.
     Fresh(Vec<(u64, Address)>),
 }
@@ -51,6 +53,10 @@ impl SenderSampler {
                 Self::Uniform,
                 positions.len() as f64 / f64::from(total_count),
             ),
+            Distribution::RoundRobin => (
+                Self::RoundRobin(0),
+                positions.len() as f64 / f64::from(total_count),
+            ),
             Distribution::Hot { n, set, .. } => {
                 let mut accounts = population.hot_sets[set][..*n as usize].to_vec();
                 accounts.retain(|account| account.address.shard(shard_count) == shard);
@@ -76,6 +82,10 @@ impl SenderSampler {
             Self::Uniform => draw_uniform(ordinary, random),
             Self::Weighted(weights) => &ordinary[random.sample(&*weights)],
             Self::OneOf(accounts) => draw_uniform(accounts, random),
+            Self::RoundRobin(index) => {
+                *index = (*index + 1) % ordinary.len();
+                &ordinary[*index]
+            }
             Self::Fresh(unused) => return draw_fresh_sender(unused, population, shard, random),
         };
         (account.index.into(), account.address)
@@ -111,6 +121,7 @@ impl ReceiverSampler {
             }
             Distribution::OneShard { shard } => Self::OneShard(ShardId(*shard)),
             Distribution::SameShard => Self::OneShard(sender_shard),
+            Distribution::RoundRobin => bail!("dist \"round_robin\" is valid only for the sender"),
             Distribution::Fresh => Self::Fresh,
         })
     }
@@ -133,7 +144,7 @@ impl ReceiverSampler {
 
 fn check_not_empty(distribution: &Distribution, population: &Population) -> Result<()> {
     let has_accounts = match distribution {
-        Distribution::Uniform | Distribution::Zipf { .. } => population.get_ordinary_count() > 0,
+        Distribution::Uniform | Distribution::Zipf { .. } | Distribution::RoundRobin => population.get_ordinary_count() > 0,
         Distribution::OneShard { shard } => !population.ordinary[usize::from(*shard)].is_empty(),
         Distribution::SameShard => !population.ordinary.iter().any(Vec::is_empty),
         Distribution::Hot { .. } | Distribution::Fresh => true,

@@ -85,6 +85,32 @@ fn run_small_workload(fields: &str) -> Value {
 }
 
 #[test]
+fn independent_wallets_settle_every_payment_in_each_protocol() {
+    let directory = create_directory(
+        r#"name = "test"
+        seed = 13
+        shards = 2
+        accounts = 2000
+        validators = 1
+        class = [{ name = "retail", sender = { dist = "round_robin" }, receiver = { dist = "uniform" }, ttl_s = 120, bad_signatures = 0.1 }]
+        phase = [{ name = "steady", duration_s = 2, rate = 200, weights = { retail = 1 } }]"#,
+    );
+    for protocol in ["http1", "http2", "grpc"] {
+        let arguments = format!(
+            "bench workload.toml --report report.json --wallets {protocol} --wallet-connections 200 --wallet-reads"
+        );
+        let output = run_rubicon(directory.path(), &Vec::from_iter(arguments.split(' ')));
+        assert!(output.status.success(), "{output:?}");
+        let report = std::fs::read(directory.path().join("report.json")).unwrap();
+        let report: Value = serde_json::from_slice(&report).unwrap();
+        let class = &report["phases"][0]["classes"]["retail"];
+        assert!(class["good"].as_u64() > Some(200), "{class}");
+        assert_eq!(class["settled"], class["good"], "{protocol}");
+        assert_eq!(report["roles"]["gateway"]["processes"], 1);
+    }
+}
+
+#[test]
 fn run_with_a_killed_collator_answers_every_payment_and_audits_clean() {
     let directory = create_directory(WORKLOAD);
     let directory = directory.path();
