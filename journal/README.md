@@ -39,6 +39,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Catch-up isolation](catch-up-isolation.md) | Keeping a returning validator's cost away from live blocks |
 | [Channel table](channel-table.md) | Limits for every peer message |
 | [Port limits](port-limits.md) | Memory and connections of the API ports |
+| [Proxies](proxies.md) | Body limits, shared addresses and library defaults behind a load balancer |
 | [API limits](api-limits.md) | What one request can cost |
 
 ## Consensus and ownership

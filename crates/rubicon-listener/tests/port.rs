@@ -390,7 +390,10 @@ async fn shared_connection_survives_cancelled_requests_and_large_headers() {
 async fn idle_connection_outlasts_a_proxys_idle_timeout() {
     let (_, address) = start_port(create_small_config(), Router::new().route("/ok", get("")));
     let request = "GET /ok HTTP/1.1\r\nhost: server\r\n\r\n";
-    let (unused, mut used) = (send_text(address, "").await, send_text(address, request).await);
+    let (unused, mut used) = (
+        send_text(address, "").await,
+        send_text(address, request).await,
+    );
     let mut head = Vec::new();
     while !head.ends_with(b"\r\n\r\n") {
         head.push(used.read_u8().await.unwrap());

@@ -93,7 +93,10 @@ impl Submitter {
             senders[connection].connect_shard(shard)?;
         }
         let stream_results = receivers.into_iter().map(|receiver| {
-            stream::unfold(receiver, async |mut receiver| Some((receiver.recv().await?, receiver))).boxed()
+            stream::unfold(receiver, async |mut receiver| {
+                Some((receiver.recv().await?, receiver))
+            })
+            .boxed()
         });
         let receivers = stream_results.chain(wallet_results).collect();
         Ok(Self {

@@ -144,7 +144,9 @@ impl ReceiverSampler {
 
 fn check_not_empty(distribution: &Distribution, population: &Population) -> Result<()> {
     let has_accounts = match distribution {
-        Distribution::Uniform | Distribution::Zipf { .. } | Distribution::RoundRobin => population.get_ordinary_count() > 0,
+        Distribution::Uniform | Distribution::Zipf { .. } | Distribution::RoundRobin => {
+            population.get_ordinary_count() > 0
+        }
         Distribution::OneShard { shard } => !population.ordinary[usize::from(*shard)].is_empty(),
         Distribution::SameShard => !population.ordinary.iter().any(Vec::is_empty),
         Distribution::Hot { .. } | Distribution::Fresh => true,

@@ -18,8 +18,8 @@ use tokio_stream::wrappers::ReceiverStream;
 use tonic::{Code, Status};
 
 use super::{
-    Batch, Capacity, StreamOptions, Submission, call_limit::CallLimit, pacing::compute_request_delay, prover::Answers,
-    send_queue::SendQueue,
+    Batch, Capacity, StreamOptions, Submission, call_limit::CallLimit,
+    pacing::compute_request_delay, prover::Answers, send_queue::SendQueue,
 };
 use crate::{
     Client, ClientError, get_unix_time_ms,
@@ -109,7 +109,8 @@ impl Lane {
     }
 
     async fn refuse_payments(&mut self) {
-        while let Some(batch) = (self.batches.as_mut()).and_then(|batches| batches.try_recv().ok()) {
+        while let Some(batch) = (self.batches.as_mut()).and_then(|batches| batches.try_recv().ok())
+        {
             self.append_batch(batch);
         }
         if let Ok(slot) = self.answers.clone().reserve().await {

@@ -297,7 +297,11 @@ mod tests {
     async fn waiting_results_are_received_together() {
         let (sender, results) = mpsc::unbounded_channel();
         let capacity = Arc::new(Semaphore::new(0));
-        let mut receiver = ResultReceiver { results, capacity, failure: Arc::default() };
+        let mut receiver = ResultReceiver {
+            results,
+            capacity,
+            failure: Arc::default(),
+        };
         for _ in 0..MAX_MERGED_RESULTS + 3 {
             let response = SubmitResponse {
                 results: vec![PaymentResult::default()],

@@ -53,7 +53,11 @@ impl Nginx {
     }
 
     /// Returns the lines of the response to a GET of `path` from the address `client_ip`.
-    fn open_response(&self, client_ip: [u8; 4], path: &str) -> impl Iterator<Item = String> + use<> {
+    fn open_response(
+        &self,
+        client_ip: [u8; 4],
+        path: &str,
+    ) -> impl Iterator<Item = String> + use<> {
         let socket = net::socket(AddressFamily::INET, SocketType::STREAM, None).unwrap();
         net::bind(&socket, &SocketAddr::from((client_ip, 0))).unwrap();
         net::connect(&socket, &self.address).unwrap();
@@ -76,7 +80,10 @@ impl Drop for Nginx {
 fn write_batch(directory: &Path, name: &str) -> String {
     let recipient = create_address(1);
     let rows = (0..ROW_COUNT).map(|index| format!("{recipient},1000,{name}-{index}\n"));
-    let text = format!("to,amount (smallest units),reference\n{}", String::from_iter(rows));
+    let text = format!(
+        "to,amount (smallest units),reference\n{}",
+        String::from_iter(rows)
+    );
     fs::write(directory.join(format!("{name}.csv")), text).unwrap();
     format!("pay --from chain/accounts/0.key --batch {name}.csv")
 }

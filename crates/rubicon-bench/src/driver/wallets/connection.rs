@@ -39,7 +39,11 @@ impl WalletConnection {
         let uri: Uri = url.parse()?;
         ensure!(uri.scheme_str() == Some("http"), "expected an http:// URL");
         let authority = uri.authority().context("the URL has no host")?.clone();
-        let host_port = format!("{}:{}", authority.host(), authority.port_u16().unwrap_or(80));
+        let host_port = format!(
+            "{}:{}",
+            authority.host(),
+            authority.port_u16().unwrap_or(80)
+        );
         let address = (lookup_host(host_port).await?.next()).context("the host has no address")?;
         let target = Target {
             authority,

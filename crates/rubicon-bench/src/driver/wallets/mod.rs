@@ -137,7 +137,9 @@ impl WalletSender {
         let (wallets, results) = (self.wallets.clone(), self.results.clone());
         wallets.capacity.acquire().await?.forget();
         tokio::spawn(async move {
-            let result = wallets.errors.record(wallets.submit_payment(&payment).await);
+            let result = wallets
+                .errors
+                .record(wallets.submit_payment(&payment).await);
             wallets.capacity.add_permits(1);
             let _ = results.send(PaymentResult {
                 index: tag,

@@ -36,7 +36,11 @@ struct AnswerJson<'a> {
 }
 
 impl WalletProtocol {
-    pub(super) fn create_submission(self, chain_id: &Hash, payment: &SignedPayment) -> Request<Bytes> {
+    pub(super) fn create_submission(
+        self,
+        chain_id: &Hash,
+        payment: &SignedPayment,
+    ) -> Request<Bytes> {
         if self == Self::Grpc {
             let message = SubmitPaymentRequest {
                 payment: payment.as_bytes().clone(),
@@ -81,7 +85,10 @@ impl WalletProtocol {
         };
         let status = format!("PAYMENT_STATUS_{}", status.to_uppercase());
         let reason = format!("REASON_{}", answer.reason.unwrap_or("none").to_uppercase());
-        match (PaymentStatus::from_str_name(&status), Reason::from_str_name(&reason)) {
+        match (
+            PaymentStatus::from_str_name(&status),
+            Reason::from_str_name(&reason),
+        ) {
             (Some(status), Some(reason)) => Ok(PaymentResult {
                 status: status.into(),
                 reason: reason.into(),
@@ -96,7 +103,10 @@ impl WalletProtocol {
         if self == Self::Grpc {
             return decode_grpc_response::<GetAccountResponse>(response).map(drop);
         }
-        ensure!(response.status() == StatusCode::OK, "a read got {response:?}");
+        ensure!(
+            response.status() == StatusCode::OK,
+            "a read got {response:?}"
+        );
         Ok(())
     }
 }
