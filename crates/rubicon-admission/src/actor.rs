@@ -221,8 +221,10 @@ impl<A: Application> Actor<A> {
 
     fn apply_status(&mut self) {
         self.status = self.status_updates.borrow_and_update().clone();
-        let is_lagging =
-            self.status.final_height > self.window.last_block().height + MAX_LAG_BLOCKS;
+        let window_height = self.window.last_block().height;
+        // The blocks that a snapshot has skipped would each need a fetch, while new results wait.
+        let is_lagging = self.status.final_height > window_height + MAX_LAG_BLOCKS
+            || self.status.installed_height > window_height;
         if self.status.is_synced && (self.next_block.is_none() || is_lagging) {
             self.restart_window();
         }

@@ -205,8 +205,13 @@ impl<A: Application> SharedChain<A> {
 
     /// Replaces the whole chain by a verified snapshot.
     pub async fn install_chain(self: &Arc<Self>, new_chain: Chain<A>) -> FinalTip {
-        self.update_chain(move |shared, chain| shared.publish_final_state(chain.insert(new_chain)))
-            .await
+        self.update_chain(move |shared, chain| {
+            let height = new_chain.state.final_header().height;
+            let tip = shared.publish_final_state(chain.insert(new_chain));
+            (shared.blocks.status).send_modify(|status| status.installed_height = height);
+            tip
+        })
+        .await
     }
 
     fn commit_block(

@@ -37,6 +37,8 @@ pub struct ShardStatus {
     pub final_master_height: u64,
     /// That block's chain time.
     pub final_chain_time_ms: u64,
+    /// The height of the last state that was loaded or installed. The log may lack the blocks up to it.
+    pub installed_height: u64,
     /// Whether no payments may be submitted, because too many verifiers' disks are filling with unarchived blocks.
     pub is_storage_full: bool,
     /// Whether this verifier may lack unarchived blocks that its peers keep. It votes meanwhile.

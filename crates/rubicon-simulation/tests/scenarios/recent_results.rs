@@ -3,12 +3,12 @@
 use rubicon_admission::PaymentQuery;
 use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::Action;
-use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_simulation::{ArchiveDirectory, ChainParameters, Fault, Traffic, run_scenario};
 use rubicon_types::{Hash, Role};
 
 use crate::{
-    SOURCE, admission::get_admission, create_pruning_parameters, sync::wait_for_pruning,
-    wait_for_answer, warm_up,
+    SOURCE, admission::get_admission, assert_event, create_pruning_parameters,
+    sync::wait_for_pruning, wait_for_answer, warm_up,
 };
 
 #[test]
@@ -86,5 +86,38 @@ fn restarted_collator_answers_queries_while_a_verifier_is_down() {
             result.map(|result| result.status()),
             Ok(PaymentStatus::Unknown)
         );
+    });
+}
+
+#[test]
+fn owner_that_has_just_installed_a_snapshot_gives_new_results_at_once() {
+    let parameters = ChainParameters {
+        recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
+        history_roles: vec![Role::Archiver { shards: None }],
+        ..create_pruning_parameters()
+    };
+    let archive = ArchiveDirectory::new();
+    run_scenario(1, parameters, async |cluster| {
+        archive.start_archiver(cluster, 0);
+        let traffic = Traffic {
+            payments_per_s: 60,
+            ..Traffic::default()
+        };
+        warm_up(cluster, traffic).await;
+        let collators = cluster.chain.list_collators(SOURCE);
+        (cluster.inject_fault(&collators[1..], Fault::Pause, 30_000)).await;
+        cluster.start_fault(&collators[..1], Fault::Pause, 60_000);
+        let has_taken_over = || cluster.get_owner(SOURCE) == collators[1];
+        (cluster.wait_until("the standby owns the shard", 20_000, has_taken_over)).await;
+        assert_event(cluster, "installed a snapshot");
+
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let action = Action::SetForwarding {
+            target: key.address(),
+            share_basis_points: 0,
+        };
+        let payment = cluster.submit_content(&cluster.create_content(key, action), key);
+        wait_for_answer(cluster, payment, PaymentStatus::Settled, 5_000).await;
+        cluster.sleep_ms(60_000).await;
     });
 }
