@@ -31,6 +31,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Admission](admission.md) | One answer per submission, and the same one for a resend |
 | [Admission fairness](admission-fairness.md) | Turns for clients, connections and senders; reserving funds |
 | [Ordered resends](ordered-resends.md) | Keeping a sender's order across a failover |
+| [Uplink limit](uplink-limit.md) | Sending at the rate of an owner's own link |
 | [One window](one-window.md) | One limit on a block's work, and one mempool |
 | [Overload](overload.md) | The first controllers; replaced by [One window](one-window.md) |
 | [Execution capacity](execution-capacity.md) | Sharing a process's cores among its shards; replaced by [One window](one-window.md) |
@@ -50,6 +51,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Tick votes](tick-votes.md) | The path from a stored block to finality |
 | [Shard certificates](shard-certificates.md) | Ed25519 lists or BLS aggregates |
 | [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |
+| [Early master_ref](early-master-ref.md) | Naming a master height before it is final |
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
 | [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |

@@ -1,4 +1,6 @@
-# ranges-6: a load above the rate of the owners' links stops all payments (partly fixed)
+# ranges-6: a load above the rate of the owners' links stops all payments
+
+The open part below is fixed by the [uplink limit](uplink-limit.md).
 
 **Found by** an independent model that tested overload. Release 0.5.0 has it too.
 

@@ -229,6 +229,9 @@ impl Connection {
                 .timeout(timeout, writer.write_record(record))
                 .await;
             result.ok_or_else(|| create_timeout_error("write"))??;
+            for progress in encoder.finished.drain(..) {
+                progress.record_written_copy(context.runtime.monotonic_us());
+            }
         }
     }
 

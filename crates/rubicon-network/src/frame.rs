@@ -7,6 +7,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
 
+use crate::send_progress::SendProgress;
 use crate::transport::{MAX_RECORD_BYTES, RECORD_TRAILER_BYTES, create_invalid_data_error};
 use crate::{Channel, Lane};
 
@@ -50,6 +51,8 @@ pub(crate) struct Frame {
     pub(crate) request_id: u64,
     pub(crate) prefix: Bytes,
     pub(crate) payload: Bytes,
+    /// Present in the origin's copies of a measured multicast.
+    pub(crate) progress: Option<SendProgress>,
 }
 
 impl Frame {
@@ -61,6 +64,7 @@ impl Frame {
             request_id: 0,
             prefix: Bytes::new(),
             payload,
+            progress: None,
         }
     }
 
@@ -83,6 +87,10 @@ impl Frame {
 #[derive(Default)]
 pub(crate) struct FrameEncoder {
     remainder: [Bytes; 2],
+    /// That of the frame in `remainder`.
+    progress: Option<SendProgress>,
+    /// That of each frame whose end is in the last record.
+    pub(crate) finished: Vec<SendProgress>,
 }
 
 impl FrameEncoder {
@@ -98,6 +106,8 @@ impl FrameEncoder {
                 record.reserve(byte_count + RECORD_TRAILER_BYTES);
                 record.extend_from_slice(&part.split_to(byte_count));
             }
+            let is_finished = self.remainder.iter().all(Bytes::is_empty);
+            self.finished.extend(self.progress.take_if(|_| is_finished));
             if record.len() + HEADER_BYTES > MAX_RECORD_BYTES {
                 return;
             }
@@ -110,7 +120,7 @@ impl FrameEncoder {
                 body_bytes: (frame.get_encoded_length() - HEADER_BYTES) as u32,
             };
             header.serialize(record).expect("a Vec accepts every write");
-            self.remainder = [frame.prefix, frame.payload];
+            (self.remainder, self.progress) = ([frame.prefix, frame.payload], frame.progress);
         }
     }
 }

@@ -24,6 +24,7 @@ mod multicast;
 mod reassembly;
 mod relay_groups;
 mod relays;
+mod send_progress;
 pub mod simulated;
 mod table;
 mod tcp;
@@ -51,6 +52,7 @@ use frame::{Frame, FrameKind};
 pub use gate::MUTE_DURATION_MS;
 pub use identity::Identity;
 pub use inbox::{Inbox, Receiver, Requests, Responder};
+pub use send_progress::{SendProgress, SendState};
 pub use table::Channel;
 pub use unlisted::{UNLISTED_NODE, UnlistedPeer};
 
@@ -146,7 +148,8 @@ impl Network {
     /// Sends `payload` to every recipient: directly to a few, through relays to many.
     /// Relayed messages arrive at most once, in any order, with the local process as origin.
     pub fn multicast(&self, recipients: &[NodeId], channel: Channel, payload: Bytes) {
-        multicast::send_multicast(&self.endpoint, recipients, channel, payload, 0);
+        let message = self.endpoint.create_message(channel, payload);
+        multicast::send_multicast(&self.endpoint, recipients, message, 0);
     }
 
     /// Multicasts the concatenation of `message` and `attachment`. A relay can alter the attachment,
@@ -157,15 +160,15 @@ impl Network {
         channel: Channel,
         message: &[u8],
         attachment: &[u8],
-    ) {
+    ) -> SendProgress {
         let payload = [message, attachment].concat().into();
-        multicast::send_multicast(
-            &self.endpoint,
-            recipients,
-            channel,
-            payload,
-            attachment.len(),
-        );
+        let progress = SendProgress::default();
+        let frame = Frame {
+            progress: Some(progress.clone()),
+            ..self.endpoint.create_message(channel, payload)
+        };
+        multicast::send_multicast(&self.endpoint, recipients, frame, attachment.len());
+        progress
     }
 
     /// Queues a request now and returns a future of its response.

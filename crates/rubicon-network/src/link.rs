@@ -216,9 +216,13 @@ impl Link {
     }
 
     /// Queues `frame`, dropping the oldest frames if the queue is full.
-    pub(crate) fn enqueue(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>, frame: Frame) {
+    pub(crate) fn enqueue(self: &Arc<Self>, endpoint: &Arc<impl LinkHost>, mut frame: Frame) {
         let now_us = endpoint.runtime().monotonic_us();
         let mut state = self.state.lock();
+        frame.progress.take_if(|_| state.connections.is_empty());
+        if let Some(progress) = &frame.progress {
+            progress.record_queued_copy(now_us);
+        }
         state.queued_bytes += frame.get_encoded_length();
         state.queue.push_back((now_us, frame));
         while state.queued_bytes > 2 * self.lane.get_max_message_bytes()

@@ -63,13 +63,12 @@ impl Envelope {
 pub(crate) fn send_multicast(
     endpoint: &Arc<Endpoint>,
     recipients: &[NodeId],
-    channel: Channel,
-    payload: Bytes,
+    message: Frame,
     attachment_length: usize,
 ) {
     let mut recipients: BTreeSet<NodeId> = recipients.iter().copied().collect();
     recipients.retain(|id| endpoint.get_peer(*id).is_some());
-    let message = endpoint.create_message(channel, payload);
+    let channel = message.channel;
     if recipients.remove(&endpoint.identity.local_id) {
         endpoint.send_frame(endpoint.identity.local_id, message.clone());
     }

@@ -136,6 +136,12 @@ impl<A: Application> SharedChain<A> {
                     chain.open_batches.push(batch);
                 }
                 BuildStep::Queue(announcement, queue) => {
+                    let final_height = process.master.get_state().height;
+                    assert!(
+                        announcement.master_ref <= final_height,
+                        "a build reads master height {}, above the final height {final_height}",
+                        announcement.master_ref
+                    );
                     let inputs = QueueInputs {
                         master_ref: announcement.master_ref,
                         work_budget: announcement.work_budget,

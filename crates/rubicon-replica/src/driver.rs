@@ -74,6 +74,7 @@ pub(crate) struct Driver<A: Application> {
     pub mempool: watch::Sender<Option<Arc<SharedMempool<A>>>>,
     mailbox: mpsc::Receiver<Message>,
     master_state: watch::Receiver<Arc<MasterState>>,
+    proposed_height: watch::Receiver<u64>,
     inbound_view: watch::Receiver<InboundView>,
     catch_up: watch::Receiver<bool>,
     /// The outstanding actions.
@@ -103,6 +104,7 @@ impl<A: Application> Driver<A> {
             epoch: state.config.epoch,
             machine: ShardMachine::new(config, state),
             master_state: process.master.watch_state(),
+            proposed_height: process.master.watch_proposed_height(),
             inbound_view: snapshots.chain.inbound.watch_view(),
             catch_up: process.backlog.watch_catch_up(),
             mempool: watch::Sender::default(),
@@ -132,7 +134,8 @@ impl<A: Application> Driver<A> {
             if previous.certified_tick_ms != status.certified_tick_ms
                 && let Some(mempool) = self.get_mempool()
             {
-                mempool.record_certificate(status.certified_tick_ms);
+                mempool
+                    .record_certificate(status.certified_tick_ms, status.certified_master_wait_ms);
             }
             if previous.is_behind != status.is_behind {
                 self.process
@@ -200,6 +203,10 @@ impl<A: Application> Driver<A> {
         tokio::select! {
                     biased;
         Ok(()) = self.master_state.changed() => self.handle_master_state(),
+                    Ok(()) = self.proposed_height.changed(), if mempool.is_some() => {
+                        let height = *self.proposed_height.borrow();
+                        self.handle_event(Event::MasterProposed(height));
+                    }
                     Ok(()) = self.catch_up.changed() => {
                         let is_catching_up = *self.catch_up.borrow();
                         self.handle_event(Event::CatchUpChanged(is_catching_up));
@@ -457,12 +464,15 @@ impl<A: Application> Driver<A> {
             }
             Action::MulticastBatch(proposal, batch) => {
                 let hints = A::compute_signature_hints(&batch.externals);
-                (process.network).multicast_with_attachment(
+                let progress = (process.network).multicast_with_attachment(
                     &shard.get_holders().replicas,
                     Channel::Batch,
                     &encode_batch_header(&proposal, &hints),
                     &batch.bytes,
                 );
+                let measure_external = self.snapshots.chain.create_external_meter();
+                let size: Size = batch.externals.iter().map(measure_external).sum();
+                process.uplink.add_batch(progress, size.total_work);
             }
             Action::SendProposal(proposal, recipients) => {
                 let message = Bytes::from(encode(&proposal));

@@ -66,6 +66,7 @@ mod shard_log;
 mod signatures;
 mod slices;
 mod snapshot;
+mod uplink;
 
 pub use archive_provider::start_archive_provider;
 pub use batch::{BatchCodec, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};

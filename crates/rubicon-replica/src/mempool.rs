@@ -55,6 +55,7 @@ impl<A: Application> SharedMempool<A> {
         mempool
             .window
             .set_grants(process.capacity.get_grant(), quorum_grant);
+        (mempool.window).set_uplink_limit(process.uplink.get_limit(process.runtime.monotonic_ms()));
         if let Some(usage) = self.chain.inbound_usage.lock().take() {
             mempool.window.record_inbound_usage(usage);
         }
@@ -124,12 +125,12 @@ impl<A: Application> SharedMempool<A> {
         mempool.window.abandon_blocks(is_timeout && is_master_live);
     }
 
-    /// Records that a quorum has voted for the block at `chain_time_ms`.
-    pub(crate) fn record_certificate(&self, chain_time_ms: u64) {
+    /// Records that a quorum has voted for the block at `chain_time_ms`, which waited
+    /// `master_wait_ms` for its `master_ref`. That time says nothing about the block's size.
+    pub(crate) fn record_certificate(&self, chain_time_ms: u64, master_wait_ms: u64) {
         let (mut mempool, now) = self.lock();
-        mempool
-            .window
-            .record_certificate(now.chain_ms, chain_time_ms);
+        let certified_at_ms = now.chain_ms.saturating_sub(master_wait_ms);
+        (mempool.window).record_certificate(certified_at_ms, chain_time_ms);
     }
 }
 

@@ -10,7 +10,7 @@ use tokio::sync::{Semaphore, watch};
 
 use crate::{
     backlog::Backlog, capacity::Capacity, config::ReplicaConfig, download_window::DownloadWindow,
-    faults::SliceFaults, peers::Peers, service::ServiceQueue,
+    faults::SliceFaults, peers::Peers, service::ServiceQueue, uplink::Uplink,
 };
 
 pub(crate) const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -48,6 +48,7 @@ pub(crate) struct Process {
     pub peers: Peers,
     epoch_keys: Mutex<Arc<EpochKeys>>,
     pub capacity: Arc<Capacity>,
+    pub uplink: Uplink,
     pub has_archive: bool,
     /// Whether this is a verifier of a chain with an archive.
     pub keeps_history: bool,
@@ -76,6 +77,7 @@ impl Process {
             backlog: Backlog::default(),
             service: ServiceQueue::new(config.runtime.clone(), archivers),
             capacity: Capacity::start(&config),
+            uplink: Uplink::default(),
             chain_id: config.genesis.compute_chain_id(),
             peers,
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),

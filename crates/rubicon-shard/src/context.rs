@@ -27,6 +27,8 @@ pub(crate) struct Context<B> {
     pub config: ShardConfig,
     pub now: Now,
     pub master: Arc<MasterState>,
+    /// See [`Event::MasterProposed`](crate::Event::MasterProposed).
+    pub proposed_master_height: u64,
     pub inbound: InboundView,
     /// The number of changes of `inbound`.
     pub inbound_version: u64,

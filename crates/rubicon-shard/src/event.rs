@@ -27,6 +27,8 @@ pub enum Event<B> {
         /// Whether this process has caught up with the master chain.
         is_synced: bool,
     },
+    /// A master block of this height has been proposed. Another one may become final there.
+    MasterProposed(u64),
     /// The part of the inbound queue that is in memory has changed.
     InboundChanged(InboundView),
     /// A process has sent a proposal.

@@ -86,6 +86,8 @@ pub struct MachineStatus {
     pub owner_term: Option<u64>,
     /// The chain time of the owner's last block that has a certificate.
     pub certified_tick_ms: u64,
+    /// How long after its tick that block's `master_ref` became final, if it was not final at the seal.
+    pub certified_master_wait_ms: u64,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }
@@ -103,6 +105,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 config,
                 now: Now::default(),
                 master,
+                proposed_master_height: 0,
                 inbound: InboundView::default(),
                 inbound_version: 0,
                 actions: VecDeque::new(),
@@ -137,6 +140,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 (self.candidates.iter_mut()).for_each(|candidate| candidate.start_count = 0);
             }
             Event::MasterChanged { state, is_synced } => self.handle_master_state(state, is_synced),
+            Event::MasterProposed(height) => self.context.proposed_master_height = height,
             Event::InboundChanged(view) => {
                 self.context.inbound = view;
                 self.context.inbound_version += 1;
@@ -223,9 +227,13 @@ impl<B: BatchSummary> ShardMachine<B> {
         self.context.deadline_ms
     }
 
-    /// Whether a build waits for [`Event::InboundChanged`]. If not, that event may be deferred until the next one.
+    /// Whether a build or an owner's forecast waits for [`Event::InboundChanged`]. If not, that event
+    /// may be deferred until the next one.
     pub fn is_waiting_for_inbound(&self) -> bool {
+        let is_incomplete =
+            self.context.inbound.complete_master_height < self.context.master.height;
         self.builder.is_waiting_for_inbound
+            || (is_incomplete && matches!(self.role, Role::Owner(_)))
     }
 
     /// The use of the batch `hash` from `origin`, after its proposal was handled. `None` if it has none.
@@ -244,9 +252,9 @@ impl<B: BatchSummary> ShardMachine<B> {
 
     /// The status after the last action.
     pub fn get_status(&self) -> MachineStatus {
-        let (owner_term, certified_tick_ms) = match &self.role {
-            Role::Owner(owner) => (Some(owner.term), owner.certified_tick_ms),
-            _ => (None, 0),
+        let (owner_term, (certified_tick_ms, certified_master_wait_ms)) = match &self.role {
+            Role::Owner(owner) => (Some(owner.term), owner.last_certified_ms),
+            _ => (None, (0, 0)),
         };
         MachineStatus {
             is_synced: self.synchronizer.is_synced,
@@ -254,6 +262,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 && self.synchronizer.is_behind(&self.context, &self.builder),
             owner_term,
             certified_tick_ms,
+            certified_master_wait_ms,
             voted_height: self.voted_height,
         }
     }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use rubicon_master::OwnerEvent;
-use rubicon_types::{Hash, Header, MonotonicMs};
+use rubicon_types::{Hash, Header, MonotonicMs, TICK_MS};
 
 use super::draft::Draft;
 use crate::{
@@ -16,10 +16,23 @@ use crate::{
 pub(super) const LOST_RACE_REASON: &str = "lost_race";
 /// The epoch has ended without the attempt's ancestor.
 pub(super) const EPOCH_END_REASON: &str = "epoch_ended";
+/// The attempt named a master height early, and a slice of it has not arrived.
+pub(super) const MISSING_SLICE_REASON: &str = "missing_slice";
 /// Without a quorum, the proposal goes again, directly, to those who have not voted.
 const RESEND_INTERVAL_MS: u64 = 250;
 /// Allows for the acknowledgements, which verifiers send 400 ms after the tick.
 const FIRST_RESEND_DELAY_MS: u64 = 550;
+
+/// Whether the slices that a sealed proposal names can be read.
+#[derive(Clone, Copy)]
+enum QueueState {
+    /// They were here at the seal, or the block has been built.
+    Available,
+    /// `master_ref` is not final.
+    AwaitingFinality,
+    /// `master_ref` has been final, and the block sealed, since this time.
+    AwaitingSlices(MonotonicMs),
+}
 
 pub(super) struct Attempt<B> {
     pub proposal: Proposal,
@@ -29,6 +42,11 @@ pub(super) struct Attempt<B> {
     pub is_durable: bool,
     /// The chain clock when the quorum was complete.
     pub certified_at_ms: Option<u64>,
+    /// The time from the tick until `master_ref` was final, if it was not final at the seal.
+    pub master_wait_ms: u64,
+    /// The slices above this master height were not here at the seal.
+    complete_height: u64,
+    queue_state: QueueState,
     binding_limit: &'static str,
     is_submitted: bool,
     acknowledging_validators: BTreeSet<u16>,
@@ -36,8 +54,18 @@ pub(super) struct Attempt<B> {
 }
 
 impl<B> Attempt<B> {
-    pub fn new(draft: Draft<B>, now_ms: MonotonicMs) -> Self {
+    pub fn new(draft: Draft<B>, context: &Context<B>) -> Self {
+        let now_ms = context.now.monotonic_ms;
+        let complete_height = (context.inbound.complete_master_height).max(draft.parent_master_ref);
+        let queue_state = match get_master_ref(&draft.proposal) {
+            height if height > context.master.height => QueueState::AwaitingFinality,
+            height if height > complete_height => QueueState::AwaitingSlices(now_ms),
+            _ => QueueState::Available,
+        };
         Self {
+            master_wait_ms: 0,
+            complete_height,
+            queue_state,
             proposal: draft.proposal,
             batches: draft.batches,
             built: None,
@@ -62,6 +90,30 @@ impl<B> Attempt<B> {
         self.certified_at_ms.is_some()
     }
 
+    /// Whether the block was sealed in expectation of the slices of `master_height`.
+    pub fn expects_slices(&self, master_height: u64) -> bool {
+        master_height > self.complete_height
+    }
+
+    /// Returns whether the slices have been final for a tick, and the block is still not built.
+    pub fn poll_slice_timeout(&self, context: &mut Context<B>) -> bool {
+        matches!(self.queue_state, QueueState::AwaitingSlices(since_ms) if context.poll_deadline(since_ms + TICK_MS))
+    }
+
+    fn update_queue_state(&mut self, context: &Context<B>) {
+        let master_ref = get_master_ref(&self.proposal);
+        if matches!(self.queue_state, QueueState::AwaitingFinality)
+            && master_ref <= context.master.height
+        {
+            self.master_wait_ms =
+                (context.now.chain_ms).saturating_sub(self.proposal.chain_time_ms);
+            self.queue_state = QueueState::AwaitingSlices(context.now.monotonic_ms);
+        }
+        if self.built.is_some() || master_ref <= context.inbound.complete_master_height {
+            self.queue_state = QueueState::Available;
+        }
+    }
+
     pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
         if (self.built.as_ref()).is_none_or(|(_, hash)| *hash != event.get_block().1) {
             return;
@@ -78,6 +130,7 @@ impl<B> Attempt<B> {
 
     /// Submits the block once the owner's own copy is durable, and asks for missing votes.
     pub fn advance(&mut self, context: &mut Context<B>) {
+        self.update_queue_state(context);
         if let Some((header, _)) = &self.built
             && self.is_durable
             && !self.is_submitted
@@ -85,7 +138,9 @@ impl<B> Attempt<B> {
             self.is_submitted = true;
             context.push_action(Action::SubmitHeader(header.clone()));
         }
-        while !self.is_certified() && context.poll_deadline(self.resend_at_ms) {
+        // Nobody can vote before `master_ref` is final.
+        let may_have_votes = !matches!(self.queue_state, QueueState::AwaitingFinality);
+        while may_have_votes && !self.is_certified() && context.poll_deadline(self.resend_at_ms) {
             self.resend_proposal(context);
         }
     }
@@ -139,6 +194,10 @@ impl<B> Attempt<B> {
         count_attempt(outcome, reason);
         tracing::warn!(shard = shard.0, height, term, outcome, reason, "attempt");
     }
+}
+
+fn get_master_ref(sealed: &Proposal) -> u64 {
+    sealed.queue.map_or(0, |queue| queue.master_ref)
 }
 
 pub(super) fn count_attempt(outcome: &'static str, reason: &'static str) {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use rubicon_engine::Segment;
 use rubicon_types::{CREDIT_WORK, Hash, Header, TICK_MS};
 
+use super::forecast::SliceForecast;
 use crate::{
     action::{Action, BlockSpace},
     context::Context,
@@ -21,7 +22,7 @@ pub(super) struct Draft<B> {
     pub batches: Vec<Arc<B>>,
     /// The limit that ended the last flush.
     pub binding_limit: &'static str,
-    parent_master_ref: u64,
+    pub parent_master_ref: u64,
     flushed_at_ms: u64,
     pub has_ready_externals: bool,
 }
@@ -95,11 +96,16 @@ impl<B: BatchSummary> Draft<B> {
 
     /// Adds the batches, and the queue if it is ready, and sends what is new. The proposal travels
     /// with the batches, or directly if there are none.
-    pub fn handle_flush(&mut self, context: &mut Context<B>, flush: &Flush<B>) {
+    pub fn handle_flush(
+        &mut self,
+        context: &mut Context<B>,
+        flush: &Flush<B>,
+        forecast: &SliceForecast,
+    ) {
         (self.flushed_at_ms, self.has_ready_externals) = (context.now.chain_ms, false);
         self.binding_limit = flush.binding_limit;
         self.batches.extend(flush.batches.iter().cloned());
-        let queue = self.choose_queue(context, flush);
+        let queue = self.choose_queue(context, flush, forecast);
         let (last_batch, other_batches) = flush.batches.split_last().unzip();
         for batch in other_batches.unwrap_or_default() {
             self.proposal.batch_hashes.push(batch.hash());
@@ -127,24 +133,30 @@ impl<B: BatchSummary> Draft<B> {
     }
 
     /// A new announcement, which puts the queue after the batches so far. It is made once no further
-    /// credits are expected before the tick, and replaced if some arrive nevertheless.
-    fn choose_queue(&self, context: &Context<B>, flush: &Flush<B>) -> Option<QueueAnnouncement> {
+    /// credits are expected before the tick, and replaced if some arrive nevertheless. The one at
+    /// the tick also names the heights that `forecast` expects.
+    fn choose_queue(
+        &self,
+        context: &Context<B>,
+        flush: &Flush<B>,
+        forecast: &SliceForecast,
+    ) -> Option<QueueAnnouncement> {
         let limits = context.get_limits(self.parent_master_ref);
         if (self.proposal.queue).is_some_and(|queue| !has_messages_above(context, queue.master_ref))
         {
             return None;
         }
-        let max_budget = match self.proposal.is_sealed {
-            true => limits.max_block_work,
+        let (master_ref, max_budget) = match self.proposal.is_sealed {
+            true => (forecast.choose_master_ref(context), limits.max_block_work),
             false if self.expects_credits(context) => return None,
-            false => self.find_early_budget(context, flush)?,
+            false => (
+                context.inbound.complete_master_height,
+                self.find_early_budget(context, flush)?,
+            ),
         };
         let min_budget = limits.get_min_inbound_work();
         (min_budget <= max_budget).then(|| QueueAnnouncement {
-            master_ref: context
-                .inbound
-                .complete_master_height
-                .max(self.parent_master_ref),
+            master_ref: master_ref.max(self.parent_master_ref),
             work_budget: flush.inbound_work_budget.clamp(min_budget, max_budget),
             leading_batch_count: self.batches.len() as u16,
         })

@@ -6,6 +6,7 @@
 
 mod attempt;
 mod draft;
+mod forecast;
 mod limiter;
 
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
@@ -16,8 +17,9 @@ use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 pub(crate) use self::limiter::AttemptLimiter;
 use self::{
-    attempt::{Attempt, EPOCH_END_REASON, LOST_RACE_REASON, count_attempt},
+    attempt::{Attempt, EPOCH_END_REASON, LOST_RACE_REASON, MISSING_SLICE_REASON, count_attempt},
     draft::Draft,
+    forecast::SliceForecast,
 };
 use crate::{
     action::Action,
@@ -35,12 +37,13 @@ const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
-    /// The chain time of the last block that has a certificate.
-    pub certified_tick_ms: u64,
+    /// The chain time of the last block that has a certificate, and its [`Attempt::master_wait_ms`].
+    pub last_certified_ms: (u64, u64),
     /// Oldest first. Only the last one can lack a certificate.
     attempts: VecDeque<Attempt<B>>,
     /// The child of the last attempt, or of the final block if there is none.
     draft: Option<Draft<B>>,
+    forecast: SliceForecast,
     /// The chain time of the last sealed proposal. Verifiers accept one per tick.
     sealed_tick_ms: u64,
     /// The tick of the last `aborted` event, so that retries within a tick log once.
@@ -58,7 +61,8 @@ impl<B: BatchSummary> Owner<B> {
     pub fn new(term: u64, sealed_tick_ms: u64) -> Self {
         Self {
             term,
-            certified_tick_ms: 0,
+            last_certified_ms: (0, 0),
+            forecast: SliceForecast::default(),
             attempts: VecDeque::new(),
             draft: None,
             sealed_tick_ms,
@@ -77,6 +81,7 @@ impl<B: BatchSummary> Owner<B> {
         limiter: &AttemptLimiter,
         clock_guard: &mut ClockGuard,
     ) {
+        self.forecast.update(context);
         self.attempts
             .iter_mut()
             .for_each(|attempt| attempt.advance(context));
@@ -93,7 +98,10 @@ impl<B: BatchSummary> Owner<B> {
         }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
-                self.certified_tick_ms = last.proposal.chain_time_ms;
+                self.last_certified_ms = (last.proposal.chain_time_ms, last.master_wait_ms);
+            } else if last.poll_slice_timeout(context) {
+                self.log_missing_slice(context, last.proposal.height);
+                self.abandon_from(context, self.attempts.len() - 1, MISSING_SLICE_REASON);
             } else if poll_certificate_timeout(context, last.proposal.chain_time_ms)
                 && context.poll_chain_time(last.proposal.chain_time_ms + self.master_delay_ms)
             {
@@ -169,17 +177,14 @@ impl<B: BatchSummary> Owner<B> {
         flush: Flush<B>,
     ) -> Option<(Proposal, Vec<Arc<B>>)> {
         let draft = self.draft.as_mut()?;
-        draft.handle_flush(context, &flush);
+        draft.handle_flush(context, &flush, &self.forecast);
         let (proposal, mut batches) = (draft.proposal.clone(), flush.batches);
         if let Some(sealed) = self.draft.take_if(|_| proposal.is_sealed) {
             batches.clone_from(&sealed.batches);
             self.sealed_tick_ms = proposal.chain_time_ms;
-            self.attempts
-                .push_back(Attempt::new(sealed, context.now.monotonic_ms));
-            if let Some(missing) = context.inbound.missing_slice {
-                // The block with the newest master block cannot be built. This one reads the newest complete one.
-                self.log_abort(context, proposal.height, "missing_slice", &missing);
-            }
+            self.attempts.push_back(Attempt::new(sealed, context));
+            // The block with the newest master block cannot be built. This one reads the newest complete one.
+            self.log_missing_slice(context, proposal.height);
         }
         Some((proposal, batches))
     }
@@ -201,8 +206,10 @@ impl<B: BatchSummary> Owner<B> {
         let height = last.proposal.height;
         match result {
             Ok(header) => last.built = header.map(|header| (header.clone(), header.hash())),
+            Err(BuildError::Plan(PlanError::Missing(input)))
+                if last.expects_slices(input.get_master_height()) => {}
             Err(BuildError::Plan(PlanError::Missing(input))) => {
-                self.log_abort(context, height, "missing_slice", &input)
+                self.log_abort(context, height, MISSING_SLICE_REASON, &input)
             }
             Err(error) => {
                 self.log_abort(context, height, "build_failed", &error);
@@ -256,7 +263,8 @@ impl<B: BatchSummary> Owner<B> {
             return self.abandon_from(context, 0, reason);
         };
         attempt.record_certification(context, context.now.chain_ms);
-        self.certified_tick_ms = self.certified_tick_ms.max(attempt.proposal.chain_time_ms);
+        let certified_ms = (attempt.proposal.chain_time_ms, attempt.master_wait_ms);
+        self.last_certified_ms = self.last_certified_ms.max(certified_ms);
     }
 
     /// The externals are dropped with the mempool, and clients resend them in order.
@@ -295,6 +303,12 @@ impl<B: BatchSummary> Owner<B> {
             batches,
             is_timeout: reason == TIMEOUT_REASON,
         });
+    }
+
+    fn log_missing_slice(&mut self, context: &Context<B>, height: u64) {
+        if let Some(missing) = context.inbound.missing_slice {
+            self.log_abort(context, height, MISSING_SLICE_REASON, &missing);
+        }
     }
 
     fn log_abort(

@@ -56,6 +56,8 @@ pub enum BindingLimit {
     Decay,
     /// The speed of the owner's own signature checks.
     OwnerChecks,
+    /// The rate of the owner's own link.
+    OwnerLink,
 }
 
 impl BindingLimit {
@@ -70,6 +72,7 @@ impl BindingLimit {
             Self::Growth => "growth",
             Self::Decay => "decay",
             Self::OwnerChecks => "owner_checks",
+            Self::OwnerLink => "owner_link",
         }
     }
 }
@@ -114,6 +117,7 @@ pub struct Window {
     min_inbound_work: u64,
     owner_grant: Grant,
     quorum_grant: Grant,
+    uplink_work: u64,
     shard_count: u64,
     /// The number of shards that may start to spend a backlog at the same time as this one.
     contender_count: u64,
@@ -155,6 +159,7 @@ impl Window {
             min_inbound_work: limits.get_min_inbound_work(),
             owner_grant: Grant::MAX,
             quorum_grant: Grant::MAX,
+            uplink_work: u64::MAX,
             shard_count: shard_count.into(),
             contender_count: stalled_shard_count.max(1) as u64,
             resume_block_count: u64::from(stalled_shard_count > 1) * RESUME_BLOCK_COUNT,
@@ -187,6 +192,11 @@ impl Window {
     /// Sets the current grants of the owner's process and of the quorum.
     pub fn set_grants(&mut self, owner_grant: Grant, quorum_grant: Grant) {
         (self.owner_grant, self.quorum_grant) = (owner_grant, quorum_grant);
+    }
+
+    /// Sets the current [limit](super::UplinkMeter::get_limit) of the owner's link.
+    pub fn set_uplink_limit(&mut self, work: u64) {
+        self.uplink_work = work;
     }
 
     /// Records how many earlier terms of this owner ended without a block at the current height. Each
@@ -264,7 +274,7 @@ impl Window {
                 self.slow_start.map_or(u64::MAX, |(work, _)| work),
                 BindingLimit::Decay,
             ));
-        (work.max(self.min_work), limit)
+        (work.max(self.min_work), limit).min((self.uplink_work.max(1), BindingLimit::OwnerLink))
     }
 
     /// The work budget for the inbound messages of the next block.

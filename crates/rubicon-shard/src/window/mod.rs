@@ -7,7 +7,7 @@
 //! 2. It divides that capacity max-min fairly among its shards ([`Allocator`]). The result is one
 //!    [`Grant`], which applies to each of them. [`GrantAnnouncer`] decides when it is sent.
 //! 3. An owner takes the highest grant that its own process and a quorum allow ([`GrantTable`]).
-//! 4. Its [`Window`] turns that grant into the limits of a block, and names the [`BindingLimit`].
+//! 4. Its [`Window`] turns that grant, and the rate of its own link ([`UplinkMeter`]), into the limits of a block, and names the [`BindingLimit`].
 //!
 //! `journal/one-window.md` records the alternatives.
 
@@ -17,6 +17,7 @@ mod controller;
 mod grant;
 mod meter;
 mod size;
+mod uplink;
 
 pub use allocator::Allocator;
 pub use announcer::GrantAnnouncer;
@@ -24,3 +25,4 @@ pub use controller::{BindingLimit, InboundUsage, Window};
 pub use grant::{Grant, GrantTable};
 pub use meter::Meter;
 pub use size::{FLUSH_OFFSETS_MS, SIGNATURE_WORK, Size, compute_paced_fraction};
+pub use uplink::UplinkMeter;

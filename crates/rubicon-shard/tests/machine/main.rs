@@ -1,6 +1,7 @@
 //! The state machine's decisions, with scripted events.
 
 mod builds;
+mod early_master_ref;
 mod epochs;
 mod fixture;
 mod outcomes;

@@ -203,12 +203,7 @@ pub(crate) fn create_small_window_parameters() -> ChainParameters {
 
 /// Offers far more than the collators' links carry. After `delay_ms`, the rate of payments over
 /// `duration_ms` must be at least half of the normal one.
-pub(crate) fn overload_links(
-    seed: u64,
-    parameters: ChainParameters,
-    delay_ms: u64,
-    duration_ms: u64,
-) {
+fn overload_links(seed: u64, parameters: ChainParameters, delay_ms: u64, duration_ms: u64) {
     run_scenario(seed, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let measure_payments = async |payments_per_s, delay_ms, duration_ms| {
@@ -236,6 +231,50 @@ pub(crate) fn overload_links(
 
 #[test]
 fn throughput_returns_under_a_load_above_the_rate_of_the_owners_links() {
-    // The first 25 s have almost no payments, which is the known issue ranges-6.
     (1..=2).for_each(|seed| overload_links(seed, create_small_window_parameters(), 40_000, 30_000));
+}
+
+#[test]
+fn load_above_the_rate_of_the_owners_links_keeps_the_throughput() {
+    (1..=5).for_each(|seed| overload_links(seed, ChainParameters::default(), 10_000, 15_000));
+}
+
+#[test]
+fn overloaded_links_of_the_owners_carry_payments_again_within_ten_seconds() {
+    (1..=5).for_each(|seed| overload_links(seed, create_small_window_parameters(), 10_000, 15_000));
+}
+
+#[test]
+fn long_load_above_the_rate_of_the_owners_links_never_stops_the_payments() {
+    std::thread::scope(|scope| {
+        for seed in 1..=5 {
+            scope.spawn(move || overload_links_for_150_seconds(seed));
+        }
+    });
+}
+
+fn overload_links_for_150_seconds(seed: u64) {
+    run_scenario(seed, create_small_window_parameters(), async |cluster| {
+        cluster.wait_for_blocks(2, 10_000).await;
+        set_owner_link_rate(cluster, Some(100_000));
+        for (payments_per_s, duration_ms) in [(60, 25_000), (1_500, 30_000)] {
+            cluster.set_traffic(Traffic {
+                payments_per_s,
+                ..Traffic::default()
+            });
+            cluster.sleep_ms(duration_ms).await;
+        }
+        // The link carries about 750 payments in 5 s.
+        for elapsed_s in (35..=150).step_by(5) {
+            let first_count = count_payments(cluster);
+            cluster.sleep_ms(5_000).await;
+            let count = count_payments(cluster) - first_count;
+            assert!(
+                count >= 25,
+                "a long overload of the owners' links stops the payments again: {count} in the 5 s until {elapsed_s} s"
+            );
+        }
+        set_owner_link_rate(cluster, None);
+        cluster.stop_traffic();
+    });
 }
