@@ -57,6 +57,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |
+| [Version boundary](version-boundary.md) | Converting any earlier chain to version 5, so that no live process reads an old block |
 | [Ownership under faults](ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers |
 | [Clock synchronization](clock-synchronization.md) | Not starting chain time from a clock that the host knows to be unsynchronized |
 | [Chain clock](chain-clock.md) | Chain time that ignores steps of the wall clock |

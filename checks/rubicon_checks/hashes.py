@@ -16,7 +16,7 @@ from .payments import (
     get_sequence_owner,
 )
 
-LATEST_PROTOCOL_VERSION = 4
+LATEST_PROTOCOL_VERSION = 5
 RECONFIGURABLE_VERSION = 3
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {

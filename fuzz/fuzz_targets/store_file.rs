@@ -20,7 +20,7 @@ fn check_input(bytes: &[u8]) {
         .unwrap();
     read_store(&disk);
     // A segment that has a successor is read through its index.
-    disk.create_file("log.v1.999999999999.0000000000000000")
+    disk.create_file("log.v5.999999999999.0000000000000000")
         .unwrap();
     read_store(&disk);
 }

@@ -1,16 +1,12 @@
 //! The history of protocol version 1 that only a 0.3.0 indexer holds. It has traces in place of
 //! commit records, and may have gaps.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use rubicon_engine::Application;
-use rubicon_master::FinalMasterBlock;
 use rubicon_types::{Header, ShardId};
 
 use crate::{
     Archive, ArchiveReader, Result,
-    master_blocks::{FullEntry, MASTER_STREAM},
     shard_blocks::ShardObject,
     stream::{Stream, StreamWriter},
 };
@@ -23,16 +19,6 @@ pub(crate) fn format_trace_stream(shard: ShardId) -> String {
 }
 
 impl Archive {
-    /// Durably stores verified master blocks of epoch 0, in ascending order. Idempotent. Through
-    /// the archivers, one call takes up to 60 MiB.
-    pub async fn import_master_blocks(&self, blocks: &[Arc<FinalMasterBlock>]) -> Result<()> {
-        let blocks = blocks.iter().cloned();
-        let entries = Vec::from_iter(blocks.map(|block| FullEntry { block, state: None }));
-        StreamWriter::new(Stream::new(self, IMPORT_EPOCH, MASTER_STREAM))
-            .append_master_entries(&entries)
-            .await
-    }
-
     /// Like [`import_master_blocks`](Self::import_master_blocks), for the heights and traces of
     /// blocks of `shard`. Idle blocks may be left out, but one call must not span a gap.
     pub async fn import_traces(&self, shard: ShardId, traces: &[(u64, Bytes)]) -> Result<()> {

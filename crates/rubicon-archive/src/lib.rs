@@ -31,6 +31,7 @@ mod stream;
 #[cfg(test)]
 mod tests;
 mod tip;
+mod upgrade_import;
 
 pub use archiver::{Archiver, OpeningStateLoader};
 pub use backup::RestoreReport;

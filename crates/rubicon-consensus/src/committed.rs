@@ -72,7 +72,6 @@ impl Blocks {
     /// Loads the newest readable checkpoint, and applies the readable blocks that follow it.
     async fn recover(
         &mut self,
-        genesis: &Genesis,
         finality: &FinalityVerifier,
         store: &Store,
         records: &[(RecordKey, Location)],
@@ -81,7 +80,7 @@ impl Blocks {
         let mut checkpoints: Vec<_> = RecordKind::Checkpoint.select_records(records).collect();
         checkpoints.sort_unstable();
         while let Some((_, location)) = checkpoints.pop() {
-            if let Some(checkpoint) = read_checkpoint(store, location, genesis).await {
+            if let Some(checkpoint) = read_checkpoint(store, location).await {
                 self.cache_block(Arc::clone(&checkpoint.block));
                 self.head = Head::new(finality.latest_epoch(), checkpoint);
                 break;
@@ -118,9 +117,7 @@ impl CommittedChain {
             locations: BTreeMap::new(),
         };
         if let Some(store) = &store {
-            blocks
-                .recover(&genesis, &epochs.entered, store, records)
-                .await;
+            blocks.recover(&epochs.entered, store, records).await;
             tracing::info!(height = blocks.head.state.height, "master chain recovered");
         }
         metrics::gauge!("rubicon_master_fork_detected").set(0);
@@ -174,8 +171,8 @@ impl CommittedChain {
     pub fn get_wait_reason(&self) -> Option<WaitReason> {
         (self.wait_reasons.lock().get_own_reason())
             .or(
-                (self.epochs.entered.latest_epoch().config.protocol_version == 1)
-                    .then_some(WaitReason::Migration),
+                (self.epochs.entered.latest_epoch().config.has_old_version())
+                    .then_some(WaitReason::Upgrade),
             )
             .or((!self.is_clock_set()).then_some(WaitReason::Clock))
     }

@@ -1,7 +1,7 @@
 //! Logging epoch starts, and learning them from peers.
 //!
 //! The service starts in the latest epoch that its log shows, and enters a reconfiguration's epoch
-//! in place. When it learns of a migration or a recovery, it logs the start and signals
+//! in place. When it learns of an upgrade or a recovery, it logs the start and signals
 //! [`MasterChain::wait_for_epoch_end`](crate::MasterChain::wait_for_epoch_end). Its owner then starts it again.
 
 use std::{sync::Arc, time::Duration};
@@ -49,7 +49,7 @@ const DRILL_CHECK_INTERVAL: Duration = Duration::from_secs(4);
 pub struct StoredEpochs {
     /// Knows every logged epoch start.
     pub finality: FinalityVerifier,
-    /// Whether the log's other records precede a recovery, and so may be from a dropped branch.
+    /// Whether the log's other records precede an upgrade, or a recovery that may have dropped them.
     pub is_log_obsolete: bool,
 }
 
@@ -68,7 +68,7 @@ pub async fn read_epoch_starts(
         }
     }
     let is_log_obsolete = finality.list_epoch_starts().iter().any(|approved| {
-        approved.start.reason == StartReason::Recovery
+        approved.start.reason.replaces_stores()
             && u64::from(approved.start.config.epoch) > log_epoch
     });
     StoredEpochs {
@@ -87,14 +87,13 @@ pub fn append_epoch_starts(
     (key, store.append(key, encode_record(&starts)))
 }
 
-/// Verifies `starts`, and signals that the process must enter a later epoch, restart or stop.
+/// Verifies `starts`, and signals that the process must enter a later epoch or restart.
 pub(crate) async fn install_epoch_starts(chain: &Chain, starts: &[ApprovedEpochStart]) {
     let epochs = &chain.epochs;
     for (index, approved) in starts.iter().enumerate() {
         if epochs.verified.is_signed_successor(approved)
             && !(accept_recovery(chain, &starts[index..]).await
-                && extends_head(chain, approved).await
-                && epochs.require_version(&approved.start.config.as_ref().into()))
+                && extends_head(chain, approved).await)
         {
             break;
         }

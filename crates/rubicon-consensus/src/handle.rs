@@ -99,19 +99,11 @@ impl MasterChain {
         self.finality().latest_epoch()
     }
 
-    /// Returns once the log holds the start of a migration or a recovery. The caller then starts the
+    /// Returns once the log holds the start of an upgrade or a recovery. The caller then starts the
     /// service again from that log.
     pub async fn wait_for_epoch_end(&self) {
         let mut receiver = self.chain.epochs.is_restart_due.subscribe();
         drop(receiver.wait_for(|has_ended| *has_ended).await);
-    }
-
-    /// Returns the reason once a quorum has started an epoch with a newer protocol version than this
-    /// program supports. The caller must stop the process.
-    pub async fn wait_for_unsupported_version(&self) -> String {
-        let mut receiver = self.chain.epochs.upgrade_reason.subscribe();
-        let reason = receiver.wait_for(Option::is_some).await;
-        (reason.expect("self holds the sender").clone()).unwrap_or_default()
     }
 
     /// Knows every epoch up to [`epoch`](Self::epoch).
@@ -210,7 +202,7 @@ impl MasterChain {
         let chain = self.get_epoch_chain();
         let members = &chain.node.members;
         members.local_validator.is_some()
-            && !members.is_migrating()
+            && !members.epoch.config.has_old_version()
             && (!chain.is_voting() || chain.store.as_ref().is_some_and(Store::is_incomplete))
     }
 
@@ -296,7 +288,7 @@ impl MasterChain {
     }
 
     /// Tells the leader that this process, of the member with `key`, holds `shards` for the prepared
-    /// epoch. It does nothing unless the process is synced, a member of that epoch, and able to run it.
+    /// epoch. It does nothing unless the process is synced and a member of that epoch.
     pub fn submit_sync_statement(&self, key: &SecretKey, shards: ShardSet) {
         let (chain, state) = (self.get_epoch_chain(), self.get_state());
         let (members, Some(next)) = (&chain.node.members, &state.handover.pending) else {
@@ -305,7 +297,6 @@ impl MasterChain {
         let shards = ShardSet(shards.0 & MemberSet::from(&**next).list_shards(&key.public_key()).0);
         let statement = SyncStatement::sign(&members.epoch.id, key, &state, shards, self.run_id);
         if chain.is_synced()
-            && chain.epochs.supports_version(next.protocol_version)
             && state.config.epoch == members.epoch.number()
             && state.accepts_statement(&statement)
         {

@@ -20,7 +20,7 @@ pub(crate) struct Head {
 }
 
 impl Head {
-    /// A head at or below the parent of `epoch`.
+    /// A head at or below the base of `epoch`.
     pub fn before_epoch(
         epoch: &Epoch,
         block: Option<Arc<FinalMasterBlock>>,
@@ -30,12 +30,12 @@ impl Head {
             block,
             state,
             view: 0,
-            finalized_height: epoch.parent_height,
+            finalized_height: epoch.base_height,
         }
     }
 
     pub fn new(epoch: &Epoch, Checkpoint { block, state }: Checkpoint) -> Self {
-        if block.block.epoch != epoch.number() {
+        if block.block.epoch != epoch.number() || block.block.height <= epoch.base_height {
             return Self::before_epoch(epoch, Some(block), state);
         }
         let (view, descendant_count) = Finality::decode(&block.proof).map_or((0, 0), |finality| {

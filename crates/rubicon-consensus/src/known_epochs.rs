@@ -2,10 +2,7 @@
 
 use parking_lot::Mutex;
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{
-    ApprovedEpochStart, BaseConfig, Genesis, MonotonicMs, PROTOCOL_VERSION, StartReason,
-    is_test_version,
-};
+use rubicon_types::{ApprovedEpochStart, Genesis, MonotonicMs, StartReason};
 use tokio::sync::{Notify, OnceCell, watch};
 
 use crate::RecoveryReviewer;
@@ -19,8 +16,6 @@ pub(crate) struct KnownEpochs {
     pub new_start: Notify,
     /// Set once the start of an epoch that needs a restart is durable.
     pub is_restart_due: watch::Sender<bool>,
-    /// Why this program cannot run the next epoch, once a quorum has started such a one.
-    pub upgrade_reason: watch::Sender<Option<String>>,
     /// The unverified starts of the host's checkpoint, which precede those from any peer.
     pub trusted_starts: Vec<ApprovedEpochStart>,
     /// Set once they have been installed or refused.
@@ -30,16 +25,10 @@ pub(crate) struct KnownEpochs {
     pub review_deadline_ms: Mutex<MonotonicMs>,
     /// Why the logged epochs are not those of the running chain, if the validators have shown that.
     pub drill_reason: Mutex<Option<String>>,
-    supports_test_version: bool,
 }
 
 impl KnownEpochs {
-    pub fn new(
-        genesis: &Genesis,
-        entered: FinalityVerifier,
-        reviewer: RecoveryReviewer,
-        supports_test_version: bool,
-    ) -> Self {
+    pub fn new(genesis: &Genesis, entered: FinalityVerifier, reviewer: RecoveryReviewer) -> Self {
         let verified = FinalityVerifier::new(genesis);
         (verified.add_epoch_starts(&entered.list_epoch_starts()))
             .expect("these starts have been verified");
@@ -48,13 +37,11 @@ impl KnownEpochs {
             verified,
             new_start: Notify::new(),
             is_restart_due: watch::Sender::new(false),
-            upgrade_reason: watch::Sender::new(None),
             trusted_starts: Vec::new(),
             trusted_starts_check: OnceCell::new(),
             reviewer,
             review_deadline_ms: Mutex::default(),
             drill_reason: Mutex::default(),
-            supports_test_version,
         }
     }
 
@@ -62,7 +49,7 @@ impl KnownEpochs {
         self.verified.latest_epoch().number() > self.entered.latest_epoch().number()
     }
 
-    /// Whether a migration or a recovery follows the epoch in which the process runs.
+    /// Whether an upgrade or a recovery follows the epoch in which the process runs.
     pub fn needs_restart(&self) -> bool {
         !self.list_later_starts().iter().all(is_reconfiguration)
     }
@@ -72,24 +59,6 @@ impl KnownEpochs {
         Some(self.list_later_starts())
             .filter(|starts| starts.iter().all(is_reconfiguration))
             .unwrap_or_default()
-    }
-
-    pub fn supports_version(&self, protocol_version: u32) -> bool {
-        protocol_version <= PROTOCOL_VERSION
-            || (is_test_version(protocol_version) && self.supports_test_version)
-    }
-
-    /// Returns whether this program can run the started epoch with `config`. If not, sets `upgrade_reason`.
-    pub fn require_version(&self, config: &BaseConfig) -> bool {
-        let is_supported = self.supports_version(config.protocol_version);
-        if !is_supported {
-            self.upgrade_reason.send_replace(Some(format!(
-                "this program is too old: epoch {} uses protocol version {}, and it supports up to \
-                 {PROTOCOL_VERSION}; start a newer version on the same data directory",
-                config.epoch, config.protocol_version
-            )));
-        }
-        is_supported
     }
 
     fn list_later_starts(&self) -> Vec<ApprovedEpochStart> {

@@ -36,8 +36,6 @@ mod schedule;
 mod subscribers;
 #[doc(hidden)]
 pub mod test_messages;
-mod v1;
-mod v1_checkpoint;
 mod waiting;
 mod witness;
 
@@ -66,8 +64,8 @@ use runner::EpochRunner;
 pub use message::{Acknowledgement, decode_tick_vote, decode_vote, is_epoch_end_proposal};
 
 pub use offline::{
-    append_checkpoint, append_final_block, list_stored_blocks, read_finalize_vote_view,
-    read_fork_evidence, read_stored_block, read_stored_checkpoints, read_stored_notarizations,
+    append_checkpoint, append_final_block, list_stored_blocks, read_fork_evidence,
+    read_stored_block, read_stored_checkpoints, read_stored_notarizations,
 };
 pub use recovery_review::{RecoveryReviewer, RecoveryVerdict};
 pub use schedule::TERM_LENGTH;
@@ -81,8 +79,6 @@ pub struct MasterParts {
     pub network: Network,
     /// The chain's parameters.
     pub genesis: Arc<Genesis>,
-    /// Whether this process can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
-    pub supports_test_version: bool,
     /// Unverified epoch starts that take precedence over those from peers.
     pub trusted_starts: Vec<rubicon_types::ApprovedEpochStart>,
 }
@@ -123,13 +119,11 @@ async fn start_service(
     records: &[(RecordKey, Location)],
     validator: Option<ValidatorParts>,
 ) -> MasterChain {
-    let mut vote_pruner =
-        (validator.as_ref()).map(|parts| parts.store.register_pruner("master_votes"));
+    let vote_pruner = (validator.as_ref()).map(|parts| parts.store.register_pruner("master_votes"));
     let chain = recover_chain(parts, store, records).await;
     let (mailbox, inputs) = Mailbox::new();
     let mut runner = EpochRunner::new(Arc::clone(&chain), ReplicaLink::new(inputs), validator);
     let epoch_chain = Arc::clone(&runner.driver.chain);
-    let is_migrating = epoch_chain.node.members.is_migrating();
     if let Some(store) = &chain.store
         && let Some(evidence) = read_fork_evidence(store, records).await
     {
@@ -137,23 +131,13 @@ async fn start_service(
             .driver
             .apply_event(Event::ForkProved(Box::new(evidence)));
     }
-    if let Some(ValidatorParts { store, key, .. }) = &runner.validator {
+    if let Some(ValidatorParts { store, .. }) = &runner.validator {
         provider::start_providing(&chain);
-        // A validator that joined later starts in epoch 0 if its log is empty, and only follows there.
-        let is_member = epoch_chain.node.members.local_validator.is_some();
-        if let Some(pruner) = vote_pruner.take_if(|_| is_migrating && is_member) {
-            v1::start_migration(&epoch_chain, store.clone(), pruner, records, key.clone()).await;
-        } else {
-            let commit = |checkpoint| runner.driver.apply_event(Event::BlockAdopted(checkpoint));
-            v1::commit_last_blocks(&epoch_chain, store, records, commit).await;
-            ancestry::start_recording(&chain, store.clone());
-            let blocks = read_notarized_blocks(store, records, chain.get_height()).await;
-            runner.commit_last_blocks(&blocks);
-        }
+        ancestry::start_recording(&chain, store.clone());
+        let blocks = read_notarized_blocks(store, records, chain.get_height()).await;
+        runner.commit_last_blocks(&blocks);
     }
-    if !is_migrating {
-        runner.clock_record = clock::rewind_clock(&chain, records).await;
-    }
+    runner.clock_record = clock::rewind_clock(&chain, records).await;
     runner.start_tasks().await;
     if let Some((parts, pruner)) = runner.validator.as_ref().zip(vote_pruner) {
         let pruning = run_journal_pruning(
@@ -188,7 +172,6 @@ async fn recover_chain(
         &parts.genesis,
         finality,
         RecoveryReviewer::new(parts.runtime.clone(), parts.network.clone()),
-        parts.supports_test_version,
     );
     epochs.trusted_starts = parts.trusted_starts;
     let chain = CommittedChain::recover(

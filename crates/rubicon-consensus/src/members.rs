@@ -140,11 +140,6 @@ impl Members {
             .unwrap_or_else(|| panic!("node {} does not run consensus", self.local_id))
     }
 
-    /// Whether the epoch has protocol version 1, in which validators only agree on where it ends.
-    pub fn is_migrating(&self) -> bool {
-        self.epoch.config.protocol_version == 1
-    }
-
     pub fn is_collator(&self) -> bool {
         self.collator_nodes.contains(&self.local_id)
     }

@@ -2,11 +2,8 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{
-    FinalMasterBlock, ForkEvidence, MasterBlock, MasterState, QuorumCertificate, VoteSubject,
-};
+use rubicon_master::{FinalMasterBlock, ForkEvidence, MasterBlock, MasterState, QuorumCertificate};
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{Genesis, Hash};
 
 use crate::{
     message::Checkpoint,
@@ -17,11 +14,10 @@ use crate::{
 pub async fn read_stored_checkpoints(
     store: &Store,
     records: &[(RecordKey, Location)],
-    genesis: &Genesis,
 ) -> Vec<(Arc<FinalMasterBlock>, Arc<MasterState>)> {
     let mut checkpoints = Vec::new();
     for (_, location) in RecordKind::Checkpoint.select_records(records) {
-        let checkpoint = read_checkpoint(store, location, genesis).await;
+        let checkpoint = read_checkpoint(store, location).await;
         checkpoints.extend(checkpoint.map(|Checkpoint { block, state }| (block, state)));
     }
     checkpoints
@@ -64,27 +60,6 @@ pub async fn read_stored_notarizations(
         blocks.extend(read_record::<MasterBlock>(store, location).await);
     }
     (certificates, blocks)
-}
-
-/// The highest view in which the owner of a log has voted to finalize, in the epoch `epoch_id`; or 0.
-pub async fn read_finalize_vote_view(
-    store: &Store,
-    records: &[(RecordKey, Location)],
-    epoch_id: Hash,
-) -> u64 {
-    let records = Vec::from_iter(
-        records
-            .iter()
-            .copied()
-            .filter(|(key, _)| key.hash == epoch_id),
-    );
-    let mut view = 0;
-    for (_, location) in RecordKind::Vote.select_records(&records) {
-        if let Some(VoteSubject::Finalize(proposal)) = read_record(store, location).await {
-            view = view.max(proposal.view);
-        }
-    }
-    view
 }
 
 /// Appends a verified final block to a log.

@@ -82,14 +82,17 @@ impl Provider {
         let is_synced = self.chain.is_synced();
         let head = self.chain.get_head();
         let height = head.state.height;
-        let blocks: Option<Vec<_>> = if height.saturating_sub(requester_height) > Update::MAX_BLOCKS
-        {
-            None
-        } else {
-            (requester_height..height)
-                .map(|parent_height| self.chain.get_cached_block(parent_height + 1))
-                .collect()
-        };
+        // No state from before an upgrade leads to its blocks.
+        let precedes_upgrade = (self.chain.epochs.entered.find_upgrade_epoch())
+            .is_some_and(|epoch| requester_height <= epoch.parent_height);
+        let blocks: Option<Vec<_>> =
+            if precedes_upgrade || height.saturating_sub(requester_height) > Update::MAX_BLOCKS {
+                None
+            } else {
+                (requester_height..height)
+                    .map(|parent_height| self.chain.get_cached_block(parent_height + 1))
+                    .collect()
+            };
         let has_blocks = blocks.as_ref().is_some_and(|blocks| !blocks.is_empty());
         let common_block = match has_blocks || requester_hash == head.state.block_hash {
             true => None,

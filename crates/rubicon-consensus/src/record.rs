@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_store::{Location, RecordKey, Store};
-use rubicon_types::{DecodeError, Genesis, Hash, decode, encode};
+use rubicon_types::{DecodeError, Hash, decode, encode};
 
-use crate::{message::Checkpoint, v1_checkpoint};
+use crate::message::Checkpoint;
 
 const FORMAT_VERSION: u8 = 1;
 const CHECKPOINT_FORMAT_VERSION: u8 = 2;
@@ -30,8 +30,6 @@ pub(crate) enum RecordKind {
     EpochStarts = 12,
     /// The `ForkEvidence` with which the process has halted.
     ForkEvidence = 13,
-    /// The validator's `DurableState` in the migration. The last one in the log applies.
-    Migration = 14,
     /// The `ClockRecord` of the process. The last one in the log applies.
     Clock = 15,
 }
@@ -84,13 +82,8 @@ pub(crate) fn encode_checkpoint(checkpoint: &Checkpoint) -> Bytes {
 }
 
 /// Like [`read_record`], for a record of [`RecordKind::Checkpoint`].
-pub(crate) async fn read_checkpoint(
-    store: &Store,
-    location: Location,
-    genesis: &Genesis,
-) -> Option<Checkpoint> {
+pub(crate) async fn read_checkpoint(store: &Store, location: Location) -> Option<Checkpoint> {
     read_versioned(store, location, |version, content| match version {
-        1 => Some(v1_checkpoint::decode_checkpoint(content, &genesis.config)),
         CHECKPOINT_FORMAT_VERSION => Some(decode(content)),
         _ => None,
     })

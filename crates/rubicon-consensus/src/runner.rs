@@ -98,9 +98,9 @@ impl EpochRunner {
             Some(_) => witness::start_comparing(&chain),
             None => witness::start_reporting(&chain),
         }
-        // Without a clock the chain never counts as synced, so no shard builds a block in epoch 0.
+        // Without a clock the chain never counts as synced, so no shard builds a block of an old version.
         let members = &chain.node.members;
-        if members.is_migrating() || !chain.epochs.require_version(&members.epoch.config) {
+        if members.epoch.config.has_old_version() {
             return;
         }
         clock::start_clock(&chain, self.clock_record);
@@ -167,9 +167,7 @@ impl EpochRunner {
     fn enter_known_epochs(&mut self) -> bool {
         let (committed, epochs) = (&self.committed, &self.committed.epochs);
         if let Some(approved) = self.find_next_start() {
-            if committed.is_halted()
-                || !epochs.require_version(&approved.start.config.as_ref().into())
-            {
+            if committed.is_halted() {
                 return false;
             }
             if let Err(error) = epochs.verified.add_epoch_starts(&[approved]) {

@@ -21,10 +21,8 @@ pub(crate) enum WaitReason {
     LostVote,
     /// The chain clock is not set.
     Clock,
-    /// The validators have not agreed on the end of protocol version 1.
-    Migration,
-    /// This validator takes no part in that agreement, because its log may lack votes.
-    IncompleteMigration,
+    /// The latest known epoch has an old protocol version.
+    Upgrade,
 }
 
 impl fmt::Display for WaitReason {
@@ -56,11 +54,9 @@ impl fmt::Display for WaitReason {
                 "waiting for the time from a quorum of validators whose clocks agree; check \
                  their clocks, and after a stop of over an hour run `rubicon confirm-clock`"
             }
-            Self::Migration => "waiting for a quorum of validators to migrate from 0.3.0",
-            Self::IncompleteMigration => {
-                "an empty, restored or damaged data directory cannot vote to migrate from 0.3.0; \
-                 start the intact validators, or run `rubicon confirm-start` if no newer data has \
-                 ever existed"
+            Self::Upgrade => {
+                "the chain has the protocol version of an earlier release; stop every process, and \
+                 run `rubicon upgrade`"
             }
         })
     }

@@ -215,7 +215,6 @@ pub(crate) fn create_default_config(name: String, role: RoleKind) -> NodeConfig 
         retention_hours: None,
         log_format: LogFormat::Text,
         enable_fault_hooks: false,
-        enable_test_version: false,
         join_api_urls: Vec::new(),
         api_tls: None,
         archive: None,

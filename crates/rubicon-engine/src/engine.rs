@@ -7,6 +7,7 @@ use crate::{
     Block, BlockError, Executor, InboundQueue, PlanError, ShardState,
     block::hash_externals,
     builder::split_externals,
+    conversion::is_conversion,
     diff::derive_diff,
     error::{check_field, check_parent},
     hashing::StreamHasher,
@@ -241,6 +242,16 @@ impl<E: Executor> Engine<E> {
         queue: &InboundQueue,
     ) -> Result<BlockPlan, PlanError> {
         let (executor, limits, header) = (&self.executor, &self.limits, &block.header);
+        if is_conversion(header, parent) {
+            return Ok(BlockPlan {
+                position: position.clone(),
+                end_lt: header.end_lt,
+                internal_count: 0,
+                leading: Schedule::default(),
+                queue: Schedule::default(),
+                trailing: Schedule::default(),
+            });
+        }
         let [leading, merged, trailing] = split_externals(
             header.epoch,
             &block.externals,

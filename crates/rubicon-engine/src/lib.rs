@@ -12,6 +12,7 @@
 mod application;
 mod block;
 mod builder;
+mod conversion;
 mod diff;
 mod engine;
 mod error;
@@ -33,6 +34,7 @@ pub use application::{
 };
 pub use block::{Block, BlockInputs, Credit};
 pub use builder::{BuildStatus, QueueInputs};
+pub use conversion::OldTip;
 pub use engine::{BlockPlan, Engine};
 pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};
 pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext, derive_size_bounds};

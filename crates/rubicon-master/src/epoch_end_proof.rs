@@ -38,6 +38,7 @@ impl FinalMasterBlock {
                 parent_height: self.block.height,
                 parent_hash: proof.summary.hash(),
                 dropped_blocks: Vec::new(),
+                upgrade: None,
             },
             approvals: Vec::new(),
             finality: encode(&proof),

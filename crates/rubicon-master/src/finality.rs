@@ -60,7 +60,7 @@ impl Finality {
 
 impl FinalityProof {
     /// Proves a block that only an epoch start made final. `descendants` lead from its child to
-    /// that epoch's parent, and are empty for the parent itself.
+    /// that epoch's parent or base, and are empty for that block itself.
     pub fn from_epoch_start(descendants: Vec<BlockSummary>) -> Self {
         Self(encode(&(EPOCH_START_FORMAT, descendants)))
     }
@@ -188,6 +188,11 @@ impl FinalityVerifier {
             .iter_nodes()
             .filter(|node| node.activation_time_ms.is_none()))
         .map(|node| &node.epoch)
+    }
+
+    /// The epoch that an upgrade has started, if one is known. No replica has a block up to its parent.
+    pub fn find_upgrade_epoch(&self) -> Option<&Epoch> {
+        (self.iter_epochs()).find(|epoch| epoch.base_height > epoch.parent_height)
     }
 
     /// The last of [`Self::iter_restart_epochs`].
@@ -373,8 +378,9 @@ impl FinalityVerifier {
         if let Some((&EPOCH_START_FORMAT, content)) = proof.0.split_first() {
             let descendants: Vec<_> = decode(content)?;
             let tip = find_tip(summary, &descendants).ok_or_else(unlinked)?;
-            let is_parent = get_epoch(tip.epoch.saturating_add(1))?.parent_hash == tip.hash();
-            return is_parent.then_some(()).ok_or_else(unlinked);
+            let is_approved = get_epoch(tip.epoch)?.base_hash == tip.hash()
+                || get_epoch(tip.epoch.saturating_add(1))?.parent_hash == tip.hash();
+            return is_approved.then_some(()).ok_or_else(unlinked);
         }
         let Finality {
             descendants,

@@ -38,6 +38,7 @@ mod throttle;
 mod tick_vote;
 mod tick_vote_pool;
 mod timing;
+mod upgrade;
 mod vote;
 
 pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
@@ -65,4 +66,5 @@ pub use sync_statement::{RunId, SyncStatement};
 pub use throttle::Throttle;
 pub use tick_vote::{BlockHashes, BundledVote, TickVote, TickVoteBundle};
 pub use timing::{TIMING, Timing};
+pub use upgrade::OldChainEnd;
 pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};

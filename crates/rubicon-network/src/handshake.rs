@@ -22,7 +22,7 @@ use crate::transport::{DialerClaim, create_invalid_data_error};
 use crate::{Identity, Lane};
 
 /// A version covers the record and frame formats, and every channel's messages.
-const SUPPORTED_VERSIONS: RangeInclusive<u16> = 3..=3;
+const SUPPORTED_VERSIONS: RangeInclusive<u16> = 5..=5;
 const HELLO_BYTES: usize = 37;
 /// The final confirmation proves freshness, so connecting does not depend on clocks.
 const ACCEPTED_TIMESTAMPS: Range<u64> = 0..1;

@@ -86,8 +86,6 @@ declare_channels! {
     Clock: All, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
     /// Requests for epoch starts, and for the state that names the members.
     Epoch: All, Control, Direct, AnyEpoch, KIB, 50, 2, 10;
-    /// The validators' agreement on the last block of protocol version 1.
-    Migration: Validators, Control, Direct, AnyEpoch, 8 * MIB, 100, 4, 50;
     /// An approved change of the configuration, to validators.
     ConfigChange: All, Control, Relayed, SameEpoch, MIB, 5_000, 10, 25;
     /// A shard proposal followed by its last batch's signature hints and that batch, from the owner to the other replicas.

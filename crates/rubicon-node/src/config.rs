@@ -122,9 +122,6 @@ pub struct NodeConfig {
     /// Serves `POST /faults`. A chain that is not a test chain refuses this setting.
     #[serde(default)]
     pub enable_fault_hooks: bool,
-    /// Supports [`rubicon_types::TEST_PROTOCOL_VERSION`]. A chain that is not a test chain refuses this setting.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub enable_test_version: bool,
     /// For a process that joins a running chain: the gateways or collators that it asks until a change admits it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub join_api_urls: Vec<String>,
@@ -276,10 +273,6 @@ impl NodeSetup {
         ensure!(
             genesis.is_test_chain || !config.enable_fault_hooks,
             "enable_fault_hooks is true, but the genesis is not that of a test chain"
-        );
-        ensure!(
-            genesis.is_test_chain || !config.enable_test_version,
-            "enable_test_version is true, but the genesis is not that of a test chain"
         );
         ensure!(
             role != RoleKind::Archiver || config.archive.is_some(),

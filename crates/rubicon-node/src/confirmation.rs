@@ -5,7 +5,7 @@ use std::{fs, io, path::Path, sync::Arc};
 use anyhow::{Context, Result};
 use rubicon_api::get_unix_time_ms;
 use rubicon_consensus::StoredHeights;
-use rubicon_store::{Confirmation, FileDisk, Store};
+use rubicon_store::{Confirmation, Disk, FileDisk, OldDisk, Store};
 use rubicon_types::{ApprovedEpochStart, Genesis};
 
 use crate::{NodeConfig, RoleKind};
@@ -56,12 +56,16 @@ pub fn write_confirmation(data_directory: &Path, confirmation: Confirmation) -> 
 }
 
 /// Returns `None` if the directory is missing or has no log.
-fn open_log(data_directory: &Path) -> Result<Option<FileDisk>> {
+fn open_log(data_directory: &Path) -> Result<Option<Arc<dyn Disk>>> {
     if !data_directory.is_dir() {
         return Ok(None);
     }
-    let disk = FileDisk::open_read_only(data_directory)?;
-    Ok(rubicon_store::contains_log(&disk)?.then_some(disk))
+    let mut disk: Arc<dyn Disk> = Arc::new(FileDisk::open_read_only(data_directory)?);
+    // An operator confirms an earlier release's directory before its upgrade.
+    if rubicon_store::contains_old_store(&*disk)? {
+        disk = Arc::new(OldDisk(disk));
+    }
+    Ok(rubicon_store::contains_log(&*disk)?.then_some(disk))
 }
 
 /// The master heights and the epoch starts in the log of the process with `config`, if it has a log.
@@ -75,7 +79,7 @@ pub async fn read_stored_chain(
     let Some(disk) = open_log(&config.data_directory)? else {
         return Ok(None);
     };
-    let (store, records) = Store::open_read_only(Arc::new(disk), genesis.compute_chain_id())
+    let (store, records) = Store::open_read_only(disk, genesis.compute_chain_id())
         .with_context(|| format!("cannot open {}", config.data_directory.display()))?;
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
     Ok(Some((

@@ -13,8 +13,10 @@ use rubicon_master::Committees;
 use rubicon_network::Network;
 use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
-use rubicon_store::{Confirmation, Disk, Location, RecordKey, Store, StoreConfig};
-use rubicon_types::{ApprovedEpochStart, Genesis, Role, SecretKey, TICK_MS, VoteScheme};
+use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
+use rubicon_types::{
+    ApprovedEpochStart, Genesis, Role, SecretKey, TICK_MS, VoteScheme, is_old_version,
+};
 
 /// What a [`Node`] runs on.
 pub struct NodeParts {
@@ -40,11 +42,9 @@ pub struct NodeParts {
     pub inbound_cache_bytes: usize,
     /// See [`ReplicaConfig::recent_block_count`].
     pub recent_block_count: usize,
-    /// Whether the node can run [`TEST_PROTOCOL_VERSION`](rubicon_types::TEST_PROTOCOL_VERSION).
-    pub supports_test_version: bool,
 }
 
-/// The node has logged a migration or a recovery, and enters that epoch when it is started again.
+/// The node has logged an upgrade or a recovery, and enters that epoch when it is started again.
 #[derive(Debug, thiserror::Error)]
 #[error("a later epoch has started")]
 pub struct EpochEnded;
@@ -64,7 +64,6 @@ pub struct Node<A: Application> {
     pub admissions: Admissions<A>,
     /// While set, the node does not state that it is ready for the next epoch.
     pub(crate) is_warming_up: Arc<AtomicBool>,
-    disk: Arc<dyn Disk>,
 }
 
 impl<A: Application> Node<A> {
@@ -83,7 +82,7 @@ impl<A: Application> Node<A> {
             .context("this process is not a member of the chain")?;
         let (store, records) = open_store(
             &runtime,
-            parts.disk.clone(),
+            parts.disk,
             &genesis,
             parts.store_config,
             &parts.trusted_starts,
@@ -102,7 +101,6 @@ impl<A: Application> Node<A> {
             runtime: runtime.clone(),
             network: network.clone(),
             genesis: genesis.clone(),
-            supports_test_version: parts.supports_test_version,
             trusted_starts: parts.trusted_starts,
         };
         let master = if matches!(
@@ -135,7 +133,11 @@ impl<A: Application> Node<A> {
             genesis: genesis.clone(),
             role: replica_role,
             member_key: signing_key.clone(),
-            load_genesis_state: parts.load_genesis_state,
+            // Only an upgrade reads the opening states of an earlier release.
+            load_genesis_state: match is_old_version(genesis.config.protocol_version) {
+                true => Arc::new(|_| None),
+                false => parts.load_genesis_state,
+            },
             slot_pool: parts.slot_pool,
             inbound_cache_bytes: parts.inbound_cache_bytes,
             recent_block_count: parts.recent_block_count,
@@ -154,7 +156,6 @@ impl<A: Application> Node<A> {
             replicas,
             admissions,
             is_warming_up: Arc::default(),
-            disk: parts.disk,
         };
         runtime.spawn(
             "sync_statements",
@@ -209,8 +210,7 @@ impl<A: Application> Node<A> {
         self.check_readiness().is_ok()
     }
 
-    /// Returns once the disk or an internal check has failed, the program is too old for the chain, or
-    /// with [`EpochEnded`]. The caller must stop the process.
+    /// Returns once the disk or an internal check has failed, or with [`EpochEnded`]. The caller must stop the process.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         let mut store_failure = self.store.watch_failure();
         let store_failed = async {
@@ -224,28 +224,12 @@ impl<A: Application> Node<A> {
             biased;
             Some(error) = store_failed => anyhow!(error).context("the store failed"),
             reason = self.replicas.wait_for_failure() => anyhow!(reason),
-            reason = self.master.wait_for_unsupported_version() => anyhow!(reason),
-            () = self.master.wait_for_epoch_end() => {
-                (self.renew_confirmation().await.err()).unwrap_or_else(|| anyhow!(EpochEnded))
-            }
+            () = self.master.wait_for_epoch_end() => anyhow!(EpochEnded),
         }
-    }
-
-    /// The restart after a migration is part of the start that the operator has confirmed.
-    async fn renew_confirmation(&self) -> Result<()> {
-        if self.master.epoch().config.protocol_version == 1 && self.store.is_clock_confirmed() {
-            self.store.close().await?;
-            let confirmation = match self.store.is_start_confirmed() {
-                true => Confirmation::Start,
-                false => Confirmation::Clock,
-            };
-            confirmation.write_file(&*self.disk)?;
-        }
-        Ok(())
     }
 }
 
-/// Opens the store. One that precedes a recovery is retired, and the node syncs from its peers.
+/// Opens the store. One that precedes a recovery or an upgrade is retired, and the node syncs from its peers.
 async fn open_store(
     runtime: &Runtime,
     disk: Arc<dyn Disk>,
@@ -254,15 +238,11 @@ async fn open_store(
     trusted_starts: &[ApprovedEpochStart],
 ) -> Result<(Store, Vec<(RecordKey, Location)>)> {
     let chain_id = genesis.compute_chain_id();
-    let config = StoreConfig {
-        allows_unmarked_log: genesis.config.protocol_version == 1,
-        ..config
-    };
     let open = || Store::open(runtime.clone(), disk.clone(), chain_id, config.clone());
     let (store, mut records) = open()?;
     ensure!(
         disk.open_file(APPROVAL_MARKER_FILE).is_err(),
-        "this validator has approved a recovery or an upgrade, so new blocks would be dropped; run `rubicon recover apply` or `rubicon upgrade apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
+        "this validator has approved a recovery, so new blocks would be dropped; run `rubicon recover apply`, or delete the file {APPROVAL_MARKER_FILE} if the plan is abandoned"
     );
     let epochs = rubicon_consensus::read_epoch_starts(&store, &records, genesis).await;
     if records.is_empty() && !trusted_starts.is_empty() {
@@ -288,7 +268,10 @@ async fn open_store(
         return Ok((store, records));
     }
     let (starts, epoch) = (epochs.finality.list_epoch_starts(), epoch.number());
-    tracing::warn!(epoch, "retiring the data from before a recovery");
+    tracing::warn!(
+        epoch,
+        "retiring the data from before a recovery or an upgrade"
+    );
     let clock_record = rubicon_consensus::ClockRecord::read_last(&store, &records).await;
     store.close().await?;
     rubicon_store::retire_files(&*disk, runtime.read_wall_clock_us() / 1000)?;

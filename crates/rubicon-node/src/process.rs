@@ -84,7 +84,6 @@ impl NodeSetup {
             load_genesis_state: config.create_genesis_loader(),
             inbound_cache_bytes: rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES,
             recent_block_count: rubicon_replica::RECENT_BLOCK_COUNT,
-            supports_test_version: config.enable_test_version,
             slot_pool: Some(Arc::new(SlotPool::new(
                 runtime.build_thread_count(),
                 rubicon_runtime::set_helper_thread_priority,

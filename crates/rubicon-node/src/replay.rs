@@ -60,9 +60,7 @@ pub async fn replay_block(
             .append(&mut rubicon_consensus::read_stored_blocks(&store, &records).await);
         let epochs = rubicon_consensus::read_epoch_starts(&store, &records, &chain.genesis).await;
         (chain.finality).add_epoch_starts(&epochs.finality.list_epoch_starts())?;
-        for (_, state) in
-            rubicon_consensus::read_stored_checkpoints(&store, &records, &chain.genesis).await
-        {
+        for (_, state) in rubicon_consensus::read_stored_checkpoints(&store, &records).await {
             if state.revisions.count() > chain.revisions.count() {
                 chain.revisions = state.revisions.clone();
             }
@@ -73,6 +71,17 @@ pub async fn replay_block(
         if let Some(signed) = &final_block.block.config_change {
             chain.revisions.record_change(master_height, &signed.change);
         }
+    }
+    if let Some(epoch) = chain.finality.find_upgrade_epoch() {
+        let blocks = (chain.master_blocks.range(..=epoch.base_height)).map(|(_, block)| block);
+        let entries = blocks.flat_map(|listing| listing.block.get_shard_headers(shard));
+        ensure!(
+            entries
+                .last()
+                .is_none_or(|last| height > last.header.height),
+            "block {height} of shard {shard} precedes the end of the upgrade to protocol version {}; it can only be exported",
+            epoch.config.protocol_version
+        );
     }
     Ok(chain
         .replay_block(shard, height, Some(&SlotPool::new(thread_count, || {})?))

@@ -8,7 +8,7 @@ use rubicon_deploy::{NodeConfig, files};
 use rubicon_engine::Application;
 use rubicon_master::MasterState;
 use rubicon_runtime::Runtime;
-use rubicon_store::FileDisk;
+use rubicon_store::{FileDisk, Store};
 use rubicon_types::{ApprovedEpochStart, Membership, ShardSet};
 
 use crate::{
@@ -16,7 +16,9 @@ use crate::{
     approval::{APPROVALS_DIRECTORY, record_applied_starts},
     assembly::Assembly,
     plan::create_store,
-    sources::{DataDirectory, check_stopped, list_local_replicas, list_retired_directories},
+    sources::{
+        DataDirectory, check_stopped, has_old_store, list_local_replicas, list_retired_directories,
+    },
 };
 
 /// The names of the processes whose data [`Plan::apply`] has changed.
@@ -26,6 +28,81 @@ pub struct UpdatedProcesses {
     pub replaced: Vec<String>,
     /// They keep their store, which got the shards that it lacked.
     pub extended: Vec<String>,
+}
+
+/// The data from which a plan's epoch begins.
+pub(crate) trait StoreContent {
+    type Application: Application;
+
+    /// Writes the master chain and `shards` to the new `store` of the process with `config`.
+    async fn write_store(&self, config: &NodeConfig, store: &Store, shards: ShardSet)
+    -> Result<()>;
+
+    /// Adds `shards` to a `store` that has its own master chain.
+    async fn add_shards(&self, config: &NodeConfig, store: &Store, shards: ShardSet) -> Result<()>;
+}
+
+/// The store in the plan of a recovery, whose parent has `state`.
+struct RecoveredContent<'a, A> {
+    plan: &'a Plan,
+    application: &'a A,
+    state: &'a Arc<MasterState>,
+}
+
+impl<A: Application> RecoveredContent<'_, A> {
+    /// The retired files of a process may hold unarchived ancestors of the parent that the proposer lacked.
+    async fn read_local_sources(&self, config: &NodeConfig) -> Result<Sources<A>> {
+        let mut paths = vec![self.plan.get_store_directory()];
+        paths.extend(list_retired_directories(&config.data_directory)?);
+        Sources::read(self.application, &self.plan.deployment.genesis, &paths).await
+    }
+}
+
+impl<A: Application> StoreContent for RecoveredContent<'_, A> {
+    type Application = A;
+
+    async fn write_store(
+        &self,
+        config: &NodeConfig,
+        store: &Store,
+        shards: ShardSet,
+    ) -> Result<()> {
+        let sources = self.read_local_sources(config).await?;
+        let branch = self.plan.trace_parent(&sources).await?;
+        Assembly::write(
+            &branch,
+            self.state,
+            store,
+            shards,
+            self.plan.read_archived_height()?,
+        )
+        .await
+    }
+
+    async fn add_shards(&self, config: &NodeConfig, store: &Store, shards: ShardSet) -> Result<()> {
+        let sources = self.read_local_sources(config).await?;
+        let branch = self.plan.trace_parent(&sources).await?;
+        for shard in shards.iter() {
+            Assembly::add_shard(
+                &branch,
+                self.state,
+                store,
+                shard,
+                self.plan.read_archived_height()?,
+            )
+            .await?;
+        }
+        Ok(())
+    }
+}
+
+/// Moves the files of `disk` to a subdirectory. No earlier release can use the emptied directory.
+pub(crate) fn retire_store(runtime: &Runtime, disk: &FileDisk) -> Result<()> {
+    rubicon_store::lock_out_old_releases(disk)?;
+    Ok(rubicon_store::retire_files(
+        disk,
+        runtime.read_wall_clock_us() / 1000,
+    )?)
 }
 
 impl Plan {
@@ -46,7 +123,24 @@ impl Plan {
             (self.check_replica::<A>(&config).await)
                 .with_context(|| format!("cannot apply the plan to {}", config.name))?;
         }
-        record_applied_starts(&self.deployment, &starts, self.start.config.epoch)?;
+        let content = RecoveredContent {
+            plan: self,
+            application,
+            state: &state,
+        };
+        self.install_stores(runtime, &starts, &state, &content)
+            .await
+    }
+
+    /// Gives each local process its part of `content`, which ends with `state`. `starts` end with the plan's.
+    pub(crate) async fn install_stores<C: StoreContent>(
+        &self,
+        runtime: &Runtime,
+        starts: &[ApprovedEpochStart],
+        state: &MasterState,
+        content: &C,
+    ) -> Result<UpdatedProcesses> {
+        record_applied_starts(&self.deployment, starts, self.start.config.epoch)?;
         let mut names = UpdatedProcesses::default();
         // A recovery cancels a pending change of members.
         let membership = Membership {
@@ -63,16 +157,19 @@ impl Plan {
             {
                 let shards = placement.list_held_shards();
                 let describe_failure = || format!("cannot apply the plan to {}", config.name);
-                match self.find_entered_epoch::<A>(&config, &starts).await? {
+                match self
+                    .find_entered_epoch::<C::Application>(&config, starts)
+                    .await?
+                {
                     None => {
-                        self.replace_store(application, runtime, &config, &starts, &state, shards)
+                        self.replace_store(runtime, &config, starts, content, shards)
                             .await
                             .with_context(describe_failure)?;
                         names.replaced.push(config.name.clone());
                     }
                     Some(epoch) if epoch == self.start.config.epoch => {
                         let addition =
-                            self.add_missing_shards(application, runtime, &config, &state, shards);
+                            self.add_missing_shards(runtime, &config, state, content, shards);
                         if addition.await.with_context(describe_failure)? {
                             names.extended.push(config.name.clone());
                         }
@@ -122,7 +219,7 @@ impl Plan {
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
     ) -> Result<Option<u32>> {
-        if !config.data_directory.is_dir() {
+        if !config.data_directory.is_dir() || has_old_store(&config.data_directory) {
             return Ok(None);
         }
         let genesis = &self.deployment.genesis;
@@ -142,17 +239,17 @@ impl Plan {
 
     /// A process that learned the epoch from its peers has no state of a shard that none of them
     /// holds. Adds each such one of `shards`, beside its votes, and returns whether there was any.
-    async fn add_missing_shards<A: Application>(
+    async fn add_missing_shards<C: StoreContent>(
         &self,
-        application: &A,
         runtime: &Runtime,
         config: &NodeConfig,
-        state: &Arc<MasterState>,
+        state: &MasterState,
+        content: &C,
         shards: ShardSet,
     ) -> Result<bool> {
         let genesis = &self.deployment.genesis;
-        let old = DataDirectory::<A>::open(&config.data_directory, genesis)?;
-        let missing = Vec::from_iter(shards.iter().filter(|shard| {
+        let old = DataDirectory::<C::Application>::open(&config.data_directory, genesis)?;
+        let missing = ShardSet::from_iter(shards.iter().filter(|shard| {
             let plan_height = state.shards[shard.index()].header.height;
             (old.store.list_snapshots(shard.0).iter()).all(|height| *height < plan_height)
         }));
@@ -160,48 +257,30 @@ impl Plan {
         if missing.is_empty() {
             return Ok(false);
         }
-        let sources = self.read_local_sources(application, config).await?;
-        let branch = self.trace_parent(&sources).await?;
         let disk = FileDisk::open(&config.data_directory)?;
         let store = create_store(runtime, disk, genesis, config.disk_budget_bytes())?;
-        for shard in missing {
-            Assembly::add_shard(&branch, state, &store, shard, self.read_archived_height()?)
-                .await?;
-        }
+        content.add_shards(config, &store, missing).await?;
         store.close().await?;
         Ok(true)
     }
 
-    /// The retired files of a process may hold unarchived ancestors of the parent that the proposer lacked.
-    async fn read_local_sources<A: Application>(
-        &self,
-        application: &A,
-        config: &NodeConfig,
-    ) -> Result<Sources<A>> {
-        let mut paths = vec![self.get_store_directory()];
-        paths.extend(list_retired_directories(&config.data_directory)?);
-        Sources::read(application, &self.deployment.genesis, &paths).await
-    }
-
     /// The new log counts as obsolete until its last record, so a partial copy is never used.
-    async fn replace_store<A: Application>(
+    async fn replace_store<C: StoreContent>(
         &self,
-        application: &A,
         runtime: &Runtime,
         config: &NodeConfig,
         starts: &[ApprovedEpochStart],
-        state: &Arc<MasterState>,
+        content: &C,
         shards: ShardSet,
     ) -> Result<()> {
         let mut clock_record = None;
-        if let Ok(old) = DataDirectory::<A>::open(&config.data_directory, &self.deployment.genesis)
+        if let Ok(old) =
+            DataDirectory::<C::Application>::open(&config.data_directory, &self.deployment.genesis)
         {
             clock_record = ClockRecord::read_last(&old.store, &old.records).await;
         }
         let disk = FileDisk::open(&config.data_directory)?;
-        rubicon_store::retire_files(&disk, runtime.read_wall_clock_us() / 1000)?;
-        let sources = self.read_local_sources(application, config).await?;
-        let branch = self.trace_parent(&sources).await?;
+        retire_store(runtime, &disk)?;
         let store = create_store(
             runtime,
             disk,
@@ -210,7 +289,7 @@ impl Plan {
         )?;
         rubicon_consensus::append_epoch_starts(&store, starts, self.previous.number());
         store.sync().await?;
-        Assembly::write(&branch, state, &store, shards, self.read_archived_height()?).await?;
+        content.write_store(config, &store, shards).await?;
         if let Some(record) = clock_record {
             record.append_to(&store);
         }

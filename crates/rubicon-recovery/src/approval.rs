@@ -359,7 +359,7 @@ impl Plan {
         Ok(entry.and_then(|entry| configs.find(|config| config.name == entry.name)))
     }
 
-    fn get_approval_path(&self, directory: &Path, validator: u16) -> PathBuf {
+    pub(crate) fn get_approval_path(&self, directory: &Path, validator: u16) -> PathBuf {
         let name = format!(
             "epoch-{}-validator-{validator}.json",
             self.start.config.epoch

@@ -6,7 +6,7 @@
 //! 3. [`Plan::approve`] checks the plan again and signs its epoch start with validator keys.
 //! 4. [`Plan::apply`] gives each stopped process a new store with the plan's data.
 //!
-//! [`Plan::create_upgrade`] begins the same steps for a change of the protocol version.
+//! [`Plan::create_upgrade`] begins the same steps for the chain of an earlier release.
 //! [`RecoverCommand`] and [`UpgradeCommand`] run them for any [`Recoverable`] application.
 
 mod application;
@@ -35,4 +35,4 @@ pub use plan::Plan;
 pub use recoverable::Recoverable;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
-pub use upgrade::upgrade_local_chain;
+pub use upgrade::{UpgradeStatus, abandon_upgrade, find_upgrade_status, upgrade_local_chain};

@@ -61,9 +61,7 @@ impl<A: Application> Sources<A> {
             self.add_last_blocks(Arc::new(last_blocks));
         }
         let (store, records) = (&directory.store, &directory.records);
-        for (_, state) in
-            rubicon_consensus::read_stored_checkpoints(store, records, &self.genesis).await
-        {
+        for (_, state) in rubicon_consensus::read_stored_checkpoints(store, records).await {
             if let Some(known) = self.blocks.get_mut(&state.block_hash)
                 && (known.full.as_ref()).is_some_and(|full| state.is_result_of(&full.block))
             {

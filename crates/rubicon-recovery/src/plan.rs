@@ -76,6 +76,11 @@ impl Plan {
         }
         let previous = finality.latest_epoch();
         check_known_members(deployment, previous)?;
+        ensure!(
+            !candidate.state.config.has_old_version(),
+            "the newest state that has survived, at master block {}, has the protocol version of an earlier release; apply the plan of `rubicon upgrade` again, or recover with that release and then upgrade",
+            candidate.state.height
+        );
         // An earlier plan in `directory` may be a source, so it stays until this one is complete.
         let partial_directory = directory.join(PARTIAL_DIRECTORY);
         files::remove_directory(&partial_directory)?;
@@ -173,12 +178,12 @@ impl Plan {
             "the plan's reason is {:?}; expected {reason:?}",
             start.reason
         );
+        let expected_config = EpochConfig {
+            protocol_version: start.config.protocol_version,
+            ..create_config(&finality, start.parent_height)
+        };
         ensure!(
-            reason == StartReason::Recovery || start.dropped_blocks.is_empty(),
-            "the dropped_blocks of an upgrade must be empty"
-        );
-        ensure!(
-            *start.config == create_config(&finality, start.parent_height),
+            *start.config == expected_config,
             "the plan changes the configuration of epoch {}",
             previous.number()
         );
@@ -331,5 +336,6 @@ fn create_start(
         parent_height: state.height,
         parent_hash: state.block_hash,
         dropped_blocks: dropped.list_abandoned_hashes(),
+        upgrade: None,
     }
 }

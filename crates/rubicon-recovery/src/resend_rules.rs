@@ -128,6 +128,7 @@ mod tests {
             parent_height: 1,
             parent_hash: Hash::ZERO,
             dropped_blocks: Vec::new(),
+            upgrade: None,
         };
         add_resend_rules(&mut start, externals.collect(), 0);
         start

@@ -412,8 +412,7 @@ impl<A: Application> Sources<A> {
     async fn add_master_blocks(&mut self, directory: &mut DataDirectory<A>) {
         let (store, records) = (&directory.store, &directory.records);
         let mut blocks = rubicon_consensus::read_stored_blocks(store, records).await;
-        let checkpoints =
-            rubicon_consensus::read_stored_checkpoints(store, records, &self.genesis).await;
+        let checkpoints = rubicon_consensus::read_stored_checkpoints(store, records).await;
         blocks.extend(
             checkpoints
                 .iter()
@@ -610,7 +609,7 @@ fn find_archive(
 }
 
 /// The processes of `deployment` whose configuration is on this machine.
-fn list_local_configs(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
+pub(crate) fn list_local_configs(deployment: &Deployment) -> Result<Vec<NodeConfig>> {
     (deployment.list_local_config_paths()?.iter())
         .map(|path| NodeConfig::load(path))
         .collect()
@@ -630,14 +629,31 @@ pub(crate) fn list_local_replicas(deployment: &Deployment) -> Result<Vec<NodeCon
 pub(crate) fn check_stopped(deployment: &Deployment) -> Result<()> {
     for config in list_local_replicas(deployment)? {
         if config.data_directory.is_dir() {
-            FileDisk::open(&config.data_directory)
-                .with_context(|| format!("{} must be stopped during a recovery", config.name))?;
+            FileDisk::open(&config.data_directory).with_context(|| {
+                format!(
+                    "{} must be stopped during a recovery or an upgrade",
+                    config.name
+                )
+            })?;
         }
     }
     Ok(())
 }
 
+/// Whether `path` is a directory with the files of an earlier release.
+pub(crate) fn has_old_store(path: &Path) -> bool {
+    (FileDisk::open_read_only(path).and_then(|disk| rubicon_store::contains_old_store(&disk)))
+        .unwrap_or(false)
+}
+
+/// The retired stores in `data_directory`, except those from before an upgrade.
 pub(crate) fn list_retired_directories(data_directory: &Path) -> Result<Vec<PathBuf>> {
+    let mut paths = list_all_retired_directories(data_directory)?;
+    paths.retain(|path| !has_old_store(path));
+    Ok(paths)
+}
+
+pub(crate) fn list_all_retired_directories(data_directory: &Path) -> Result<Vec<PathBuf>> {
     let entries = fs::read_dir(data_directory)
         .with_context(|| format!("cannot list {}", data_directory.display()))?;
     let mut paths = Vec::new();

@@ -32,8 +32,6 @@ pub struct ChainParameters {
     pub accounts_per_shard: usize,
     /// The scheme of shard certificates.
     pub vote_scheme: VoteScheme,
-    /// The protocol version of the genesis.
-    pub protocol_version: u32,
     /// The hash rounds of each message.
     pub execution_rounds: u32,
     /// The block limits.
@@ -65,7 +63,6 @@ impl Default for ChainParameters {
             verifiers_per_validator: 1,
             accounts_per_shard: 16,
             vote_scheme: VoteScheme::Ed25519,
-            protocol_version: PROTOCOL_VERSION,
             execution_rounds: 0,
             limits: Limits::default(),
             cpu: SimulatedCpu::default(),
@@ -173,7 +170,7 @@ impl TestChain {
             name: "simulation".into(),
             is_test_chain: true,
             config: EpochConfig {
-                protocol_version: parameters.protocol_version,
+                protocol_version: PROTOCOL_VERSION,
                 execution_rounds: parameters.execution_rounds,
                 limits: parameters.limits.clone(),
                 vote_scheme: parameters.vote_scheme,

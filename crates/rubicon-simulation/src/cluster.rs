@@ -48,8 +48,6 @@ pub(crate) struct Machine {
     pub(crate) membership: Option<Membership>,
     /// Like `checkpoint.json`, but only a scenario writes it, so that the others cover a host without one.
     pub(crate) trusted_starts: Vec<ApprovedEpochStart>,
-
-    pub(crate) supports_test_version: bool,
 }
 
 /// A running simulated cluster. Cloning is cheap.
@@ -209,7 +207,6 @@ impl Cluster {
             signing_key: self.chain.get_signing_key(id),
             load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
             slot_pool: None,
-            supports_test_version: self.lock_machine(id).supports_test_version,
             inbound_cache_bytes: cache_sizes[id.index() % cache_sizes.len()],
             recent_block_count: self.chain.parameters.recent_block_count,
         };
@@ -228,12 +225,6 @@ impl Cluster {
         };
         if error.is::<rubicon_node::EpochEnded>() {
             return self.start_node(id);
-        }
-        if !self.lock_machine(id).supports_test_version
-            && error.to_string().starts_with("this program is too old")
-        {
-            tracing::info!("node exited as too old");
-            return self.kill_node(id);
         }
         let is_expected =
             self.lock_machine(id).has_failing_disk && error.is::<rubicon_store::StoreError>();
@@ -412,8 +403,6 @@ fn create_machine(runtime: &Runtime) -> Machine {
         has_fault: false,
         membership: None,
         trusted_starts: Vec::new(),
-
-        supports_test_version: true,
     }
 }
 

@@ -117,7 +117,7 @@ impl History {
 
     pub(crate) fn record_corruption(&self, origin: NodeId, channel: Channel) {
         // The channels of `rubicon-consensus` come first in the table.
-        if channel <= Channel::Migration {
+        if channel <= Channel::Epoch {
             self.0.lock().byzantine_nodes.insert(origin);
         }
     }

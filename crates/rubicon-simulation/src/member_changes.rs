@@ -2,8 +2,7 @@
 
 use rubicon_master::derive_validator_keys;
 use rubicon_types::{
-    EpochConfig, MemberProcess, MemberSet, PublicKey, SignedConfigChange, TEST_PROTOCOL_VERSION,
-    VoteScheme,
+    EpochConfig, MemberProcess, MemberSet, PublicKey, SignedConfigChange, VoteScheme,
 };
 
 use crate::Cluster;
@@ -27,8 +26,8 @@ pub enum MemberChange {
     RotateCommittees,
     /// Rotates the collators' indexes, which gives each of them other shards.
     RotateCollators,
-    /// Sets the test protocol version.
-    RaiseVersion,
+    /// Starts an epoch with the same members.
+    KeepMembers,
     /// Selects the other vote scheme.
     SwitchVoteScheme,
 }
@@ -95,7 +94,7 @@ impl Cluster {
                 replace_member(committee, member, validator_count);
             }),
             MemberChange::RotateCollators => config.collators.rotate_left(1),
-            MemberChange::RaiseVersion => config.protocol_version = TEST_PROTOCOL_VERSION,
+            MemberChange::KeepMembers => {}
             MemberChange::SwitchVoteScheme => {
                 config.vote_scheme = match config.vote_scheme {
                     VoteScheme::Ed25519 => VoteScheme::Bls,

@@ -12,11 +12,6 @@ const POLL_INTERVAL_MS: u64 = 100;
 const REFRESH_DELAY_MS: u64 = 1_000;
 
 impl Cluster {
-    /// Sets whether the program of node `id` has the test protocol version, from its next start.
-    pub fn set_supports_test_version(&self, id: NodeId, is_supported: bool) {
-        self.lock_machine(id).supports_test_version = is_supported;
-    }
-
     /// Saves the epochs that the running node `source` knows for `id`, where a loss of its disk does not reach them.
     pub fn copy_checkpoint(&self, source: NodeId, id: NodeId) {
         let node = self.get_node(source).expect("the node is running");

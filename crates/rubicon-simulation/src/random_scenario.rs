@@ -10,7 +10,7 @@ use rand::{RngExt, SeedableRng};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_replica::{DEFAULT_INBOUND_CACHE_BYTES, SliceFault};
 use rubicon_runtime::SimulatedCpu;
-use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, PROTOCOL_VERSION, Role, VoteScheme};
+use rubicon_types::{Limits, MAX_UNFINALIZED_BLOCKS, NodeId, Role, VoteScheme};
 use tokio::sync::oneshot;
 
 use crate::message_faults::{DeliveryFilter, MessageFaults};
@@ -169,11 +169,6 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         } else {
             VoteScheme::Ed25519
         },
-        protocol_version: match seed % 10 {
-            7 => 2,
-            8 | 9 => 3,
-            _ => PROTOCOL_VERSION,
-        },
         execution_rounds: 0,
         limits: if rng.random_bool(0.7) {
             tiny_limits
@@ -298,7 +293,7 @@ fn draw_member_changes(cluster: &Cluster) -> Vec<MemberChange> {
     changes.extend(collators.map(MemberChange::ReplaceCollator));
     for (change, percent) in [
         (MemberChange::RotateCollators, 15),
-        (MemberChange::RaiseVersion, 10),
+        (MemberChange::KeepMembers, 10),
         (MemberChange::SwitchVoteScheme, 2),
     ] {
         changes.extend(cluster.draw_percent(percent).then_some(change));

@@ -21,7 +21,7 @@ use rubicon_types::encode;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
-    Damage, Disk, FileMetadata, Result, Store, StoreConfig,
+    Damage, Disk, FileMetadata, Result, Store,
     error::IoContext,
     file_name::{FileName, Marker, MarkerKind},
     record::SegmentId,
@@ -30,7 +30,7 @@ use crate::{
     synced_length::read_synced_length,
 };
 
-const INCOMPLETE_FILE: &str = "incomplete";
+pub(crate) const INCOMPLETE_FILE: &str = "incomplete";
 const LENGTH_FILE_PREFIX: &str = "length.";
 const CONFIRMATION_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// The timestamps that one system call sets differ by less than this.
@@ -206,12 +206,22 @@ pub(crate) fn add_missing_ends(disk: &dyn Disk, recovery: &mut Recovery) -> Resu
     Ok(())
 }
 
-/// Durably records any loss that `recovery` shows, and then renews the markers.
-pub(crate) fn record_loss(
+/// What the markers of a directory show.
+pub(crate) struct Loss {
+    /// Why the directory is incomplete, if it is.
+    pub cause: Option<&'static str>,
+    /// The markers that the directory should have.
+    expected: BTreeSet<Marker>,
+    /// Those of them that it has.
+    valid: BTreeSet<Marker>,
+}
+
+/// Compares the markers with the files. It changes nothing.
+pub(crate) fn find_loss(
     disk: &dyn Disk,
     recovery: &Recovery,
-    config: &StoreConfig,
-) -> Result<()> {
+    allows_unmarked_log: bool,
+) -> Result<Loss> {
     let mut expected: BTreeSet<_> = recovery.damage.iter().map(create_damage_marker).collect();
     let has_new_damage = !expected.is_subset(&recovery.markers);
     for segment in recovery.segments.values() {
@@ -228,7 +238,7 @@ pub(crate) fn record_loss(
         .any(|marker| marker.kind == MarkerKind::Origin && marker.segment >= first_segment);
     let cause = match recovery.segments.values().next_back() {
         None => Some("it is empty"),
-        Some(_) if recovery.markers.is_empty() && !config.allows_unmarked_log => {
+        Some(_) if recovery.markers.is_empty() && !allows_unmarked_log => {
             Some("its marker files are missing")
         }
         Some(last) if has_foreign_marker || was_backdated(disk, &valid, last.id)? => {
@@ -236,6 +246,20 @@ pub(crate) fn record_loss(
         }
         Some(_) => has_new_damage.then_some("it is damaged"),
     };
+    Ok(Loss {
+        cause,
+        expected,
+        valid,
+    })
+}
+
+/// Durably records any loss that `recovery` shows, and then renews the markers.
+pub(crate) fn record_loss(disk: &dyn Disk, recovery: &Recovery) -> Result<()> {
+    let Loss {
+        cause,
+        expected,
+        valid,
+    } = find_loss(disk, recovery, false)?;
     if let Some(cause) = cause {
         tracing::info!(cause, "data directory is incomplete");
         create_empty_file(disk, INCOMPLETE_FILE)?;

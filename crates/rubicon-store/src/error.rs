@@ -29,6 +29,10 @@ pub enum StoreError {
     },
     #[error("{file_name} has an unsupported format version")]
     UnsupportedVersion { file_name: String },
+    #[error(
+        "it holds the data of release 0.6.0 or earlier; stop every process of the chain, and run `rubicon upgrade`"
+    )]
+    Unconverted,
     #[error("log segment {segment} has been pruned")]
     Pruned { segment: u64 },
     #[error("record at offset {} of log segment {} is damaged", location.offset, location.segment)]

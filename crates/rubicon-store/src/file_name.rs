@@ -2,12 +2,13 @@
 
 use std::fmt;
 
-use crate::{Disk, Result, StoreError, error::IoContext, record::SegmentId};
+use crate::{
+    Disk, Result, StoreError, error::IoContext, old_store::is_old_name, record::SegmentId,
+};
 
-const FORMAT_VERSION: &str = "v1";
-/// Version 0.4.0 reads this name as an unknown format version, and so refuses the directory. It would
-/// otherwise ignore a logged epoch start of protocol version 3, and fork the chain in the previous epoch.
-const VERSION_MARKER_NAME: &str = "log.v3.newer-release.required";
+pub(crate) const FORMAT_VERSION: &str = "v5";
+/// Earlier releases read this name as an unknown format version, and so refuse the directory.
+pub(crate) const VERSION_MARKER_NAME: &str = "log.upgrade.newer-release.required";
 
 /// An empty file that states a fact about a segment by its name.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +27,6 @@ pub(crate) enum MarkerKind {
 }
 
 impl MarkerKind {
-    /// Version 0.3.0 reads this as an unknown format version, and so refuses the directory.
     fn get_label(self) -> &'static str {
         match self {
             Self::Origin => "v2-origin",
@@ -58,6 +58,9 @@ impl FileName {
     /// Lists the files on `disk` that belong to the store.
     pub fn list(disk: &dyn Disk) -> Result<Vec<Self>> {
         let names = (disk.list_files()).with_context("list", "the store directory")?;
+        if names.iter().any(|name| is_old_name(name)) {
+            return Err(StoreError::Unconverted);
+        }
         (names
             .iter()
             .filter_map(|name| Self::parse(name).transpose()))

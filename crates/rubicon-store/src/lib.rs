@@ -16,6 +16,7 @@ mod completeness;
 mod disk;
 mod error;
 mod file_name;
+mod old_store;
 mod pruning;
 mod queue;
 mod record;
@@ -29,6 +30,10 @@ mod writer;
 pub use completeness::{Confirmation, confirm_start, contains_log};
 pub use disk::{Disk, DiskFile, FileDisk, FileMetadata, MemoryDisk};
 pub use error::{Result, StoreError};
+pub use old_store::{
+    OldDisk, contains_old_store, is_locked_against_old_releases, lock_out_old_releases,
+    unlock_old_releases,
+};
 pub use pruning::Pruner;
 pub use record::{Location, MAX_RECORD_BYTES, RecordKey};
 pub use recovery::Damage;

@@ -4,14 +4,16 @@ use crate::{
     Disk, Result,
     completeness::{create_empty_file, sync_directory},
     error::IoContext,
+    file_name::VERSION_MARKER_NAME,
 };
 
 /// The beginning of the name of each subdirectory that [`retire_files`] creates.
 pub const RETIRED_DIRECTORY_PREFIX: &str = "retired-";
 /// An empty file, named by this and a subdirectory, exists while files are being moved to that subdirectory.
-const INTENT_FILE_PREFIX: &str = "moving-to.";
+/// Earlier releases do not know this name, so they cannot move the version marker away.
+const INTENT_FILE_PREFIX: &str = "retiring-to.";
 
-/// Moves every file of `disk` to the subdirectory `retired-TIME_MS`. If that is interrupted, the
+/// Moves every file of `disk` but its version marker to the subdirectory `retired-TIME_MS`. If that is interrupted, the
 /// next call or [`Store::open`](crate::Store::open) completes it.
 pub fn retire_files(disk: &dyn Disk, time_ms: u64) -> Result<()> {
     complete_retirement(disk)?;
@@ -51,6 +53,6 @@ fn list_current_files(disk: &dyn Disk) -> Result<Vec<String>> {
     let mut names = disk
         .list_files()
         .with_context("list", "the store directory")?;
-    names.retain(|name| !name.starts_with(RETIRED_DIRECTORY_PREFIX));
+    names.retain(|name| !name.starts_with(RETIRED_DIRECTORY_PREFIX) && name != VERSION_MARKER_NAME);
     Ok(names)
 }

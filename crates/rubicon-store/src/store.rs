@@ -14,6 +14,7 @@ use crate::{
     completeness::{
         Completeness, add_missing_ends, poll_confirmations, record_length, record_loss,
     },
+    contains_old_store,
     error::IoContext,
     file_name::FileName,
     pruning::{Pruning, run_deleter},
@@ -39,9 +40,6 @@ pub struct StoreConfig {
     pub max_pending_bytes: u64,
     /// The rate limit for writing snapshots to a real disk.
     pub snapshot_bytes_per_s: u64,
-    /// Whether a log without marker files counts as original. Version 0.3.0 wrote none, so this is
-    /// only for a chain that it created.
-    pub allows_unmarked_log: bool,
 }
 
 impl Default for StoreConfig {
@@ -50,7 +48,6 @@ impl Default for StoreConfig {
             budget_bytes: 1 << 30,
             max_pending_bytes: 2 << 30,
             snapshot_bytes_per_s: 64 << 20,
-            allows_unmarked_log: false,
         }
     }
 }
@@ -97,8 +94,8 @@ impl Store {
     ///
     /// # Errors
     ///
-    /// Returns [`StoreError::WrongChain`] or [`StoreError::UnsupportedVersion`] without changing
-    /// any file, or an I/O error. Damage is not an error: see [`Store::list_damage`].
+    /// Returns [`StoreError::WrongChain`], [`StoreError::Unconverted`] or [`StoreError::UnsupportedVersion`]
+    /// without changing any file, or an I/O error. Damage is not an error: see [`Store::list_damage`].
     pub fn open(
         runtime: Runtime,
         disk: Arc<dyn Disk>,
@@ -109,7 +106,7 @@ impl Store {
         evict_last_segment(&*disk)?;
         let mut recovery = recover_store(&*disk, chain_id)?;
         add_missing_ends(&*disk, &mut recovery)?;
-        record_loss(&*disk, &recovery, &config)?;
+        record_loss(&*disk, &recovery)?;
         if recovery.has_partial_snapshot {
             let name = FileName::PartialSnapshot.to_string();
             disk.remove_file(&name).with_context("remove", &name)?;
@@ -154,12 +151,18 @@ impl Store {
         Self::open_stopped(None, disk, chain_id)
     }
 
-    /// The sorted names of the subdirectories that [`retire_files`](crate::retire_files) has created.
+    /// The sorted names of the subdirectories that [`retire_files`](crate::retire_files) has created,
+    /// except those with an earlier release's files.
     pub async fn list_retired_stores(&self) -> Vec<String> {
-        let result = (self
-            .shared
-            .run_io(|shared| shared.disk.list_subdirectories()))
-        .await;
+        let list_converted = |shared: &StoreState| {
+            let is_old = |name: &String| {
+                (shared.disk.open_subdirectory(name))
+                    .is_ok_and(|disk| contains_old_store(&*disk).unwrap_or(false))
+            };
+            (shared.disk.list_subdirectories())
+                .map(|names| Vec::from_iter(names.into_iter().filter(|name| !is_old(name))))
+        };
+        let result = self.shared.run_io(list_converted).await;
         let mut names = result
             .inspect_err(|error| tracing::warn!(%error, "cannot list the retired stores"))
             .unwrap_or_default();

@@ -77,6 +77,11 @@ impl BaseConfig {
         self.to_unrevised_config().create_successor()
     }
 
+    /// See [`is_old_version`](crate::is_old_version).
+    pub fn has_old_version(&self) -> bool {
+        crate::is_old_version(self.protocol_version)
+    }
+
     /// Whether the rules that protocol version 3 introduced apply.
     pub fn has_v3_rules(&self) -> bool {
         self.protocol_version >= 3

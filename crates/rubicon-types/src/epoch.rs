@@ -10,9 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Approval, BaseConfig, EpochConfig, Hash, SecretKey, approval::ApprovalSubject, compute_quorum,
+    get_rules_version, is_old_version,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
+const PENDING_APPROVAL_NAMESPACE: &[u8] = b"rubicon/pending-epoch-approval";
 
 /// The maximum length of [`EpochStart::dropped_blocks`].
 pub const MAX_DROPPED_BLOCKS: usize = 4096;
@@ -28,6 +30,10 @@ pub struct Epoch {
     pub parent_height: u64,
     /// The hash of that block.
     pub parent_hash: Hash,
+    /// The height of the *base*, on which consensus builds. It is the parent, except after an [`Upgrade`].
+    pub base_height: u64,
+    /// The hash of the base.
+    pub base_hash: Hash,
 }
 
 impl Epoch {
@@ -43,16 +49,49 @@ impl Epoch {
 )]
 #[serde(rename_all = "snake_case")]
 pub enum StartReason {
-    /// The chain leaves protocol version 1. Every final block stays, and nodes keep their data.
+    /// An earlier release moved the stopped chain to protocol version 2 or 3.
     Migration,
     /// Operators chose the parent after a disaster. Nodes use no data from before that choice.
     Recovery,
     /// Consensus ended the previous epoch with the parent, to apply an approved change. Nodes keep running.
     Reconfiguration,
+    /// `rubicon upgrade` converted the stopped chain. Every final block stays, and nodes get new stores.
+    Upgrade,
+}
+
+impl StartReason {
+    /// Whether a node must not use the store that it had before such a start.
+    pub fn replaces_stores(self) -> bool {
+        matches!(self, Self::Recovery | Self::Upgrade)
+    }
+}
+
+/// The result of converting a chain to the current protocol version (`journal/version-boundary.md`).
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upgrade {
+    /// The height of the last master block that the upgrade has built. The approvals make it final.
+    pub base_height: u64,
+    /// The hash of that block.
+    pub base_hash: Hash,
+    /// Indexed by shard.
+    pub state_roots: Vec<StateRoots>,
+}
+
+/// The roots of one shard's accounts, directly before and after their conversion.
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+#[serde(deny_unknown_fields)]
+pub struct StateRoots {
+    /// In the shard's last old header.
+    pub old: Hash,
+    /// In its conversion block.
+    pub new: Hash,
 }
 
 /// Ends an epoch at a master block, and defines the next epoch.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EpochStart {
     /// The [`Epoch::id`] of the epoch that ends.
@@ -71,6 +110,52 @@ pub struct EpochStart {
     /// [resend rules](Self::set_resend_rules), [refused expiries](Self::set_refused_expiries)
     /// and [resumptions](Self::set_resumptions) here.
     pub dropped_blocks: Vec<Hash>,
+    /// Present, and encoded, only with [`StartReason::Upgrade`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<Upgrade>,
+}
+
+impl BorshSerialize for EpochStart {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            previous_id,
+            reason,
+            config,
+            parent_height,
+            parent_hash,
+            dropped_blocks,
+            upgrade,
+        } = self;
+        let fields = (
+            previous_id,
+            reason,
+            config,
+            parent_height,
+            parent_hash,
+            dropped_blocks,
+        );
+        borsh::to_writer(&mut *writer, &fields)?;
+        (upgrade.iter()).try_for_each(|upgrade| borsh::to_writer(&mut *writer, upgrade))
+    }
+}
+
+impl BorshDeserialize for EpochStart {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (previous_id, reason, config, parent_height, parent_hash, dropped_blocks) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let upgrade = (reason == StartReason::Upgrade)
+            .then(|| Upgrade::deserialize_reader(reader))
+            .transpose()?;
+        Ok(Self {
+            previous_id,
+            reason,
+            config,
+            parent_height,
+            parent_hash,
+            dropped_blocks,
+            upgrade,
+        })
+    }
 }
 
 /// An [`EpochStart`] with the signatures of a quorum.
@@ -126,31 +211,55 @@ impl EpochStart {
 
     /// The new epoch.
     pub fn to_epoch(&self) -> Epoch {
+        let (base_height, base_hash) = match &self.upgrade {
+            Some(upgrade) => (upgrade.base_height, upgrade.base_hash),
+            None => (self.parent_height, self.parent_hash),
+        };
         Epoch {
             id: self.hash(),
             config: Arc::new(self.config.as_ref().into()),
             parent_height: self.parent_height,
             parent_hash: self.parent_hash,
+            base_height,
+            base_hash,
         }
     }
 
     /// Signs as `validator`. The caller must approve at most one start per `previous_id`.
     pub fn approve(&self, validator: u16, key: &SecretKey) -> Approval {
-        self.to_subject().sign_approval(validator, key)
+        (self.to_subject(APPROVAL_NAMESPACE)).sign_approval(validator, key)
     }
 
     /// Whether the validator of `previous` that `approval` names has signed this start.
     #[must_use]
     pub fn verify_approval(&self, previous: &Epoch, approval: &Approval) -> bool {
-        (self
-            .to_subject()
-            .verify_signatures(&previous.config.validators, &[*approval]))
-        .is_ok()
+        self.verify_signature(APPROVAL_NAMESPACE, previous, approval)
     }
 
-    fn to_subject(&self) -> ApprovalSubject {
+    /// Signs that `validator` is willing to [approve](Self::approve). Such a signature starts no epoch.
+    pub fn approve_pending(&self, validator: u16, key: &SecretKey) -> Approval {
+        (self.to_subject(PENDING_APPROVAL_NAMESPACE)).sign_approval(validator, key)
+    }
+
+    /// Like [`Self::verify_approval`], for a signature of [`Self::approve_pending`].
+    #[must_use]
+    pub fn verify_pending_approval(&self, previous: &Epoch, approval: &Approval) -> bool {
+        self.verify_signature(PENDING_APPROVAL_NAMESPACE, previous, approval)
+    }
+
+    fn verify_signature(
+        &self,
+        namespace: &'static [u8],
+        previous: &Epoch,
+        approval: &Approval,
+    ) -> bool {
+        let subject = self.to_subject(namespace);
+        (subject.verify_signatures(&previous.config.validators, &[*approval])).is_ok()
+    }
+
+    fn to_subject(&self, namespace: &'static [u8]) -> ApprovalSubject {
         ApprovalSubject {
-            namespace: APPROVAL_NAMESPACE,
+            namespace,
             hash: self.hash(),
         }
     }
@@ -167,21 +276,16 @@ impl EpochStart {
             ));
         }
         // A recovery may go back further, if no state of the previous epoch has survived.
-        if (self.parent_height < previous.parent_height && self.reason != StartReason::Recovery)
-            || (self.parent_height == previous.parent_height
-                && self.parent_hash != previous.parent_hash)
+        if (self.parent_height < previous.base_height && self.reason != StartReason::Recovery)
+            || (self.parent_height == previous.base_height
+                && self.parent_hash != previous.base_hash)
         {
             return fail(format!(
                 "its parent at height {} does not extend the previous epoch's parent at height {}",
-                self.parent_height, previous.parent_height
+                self.parent_height, previous.base_height
             ));
         }
-        if self.config.protocol_version < previous.config.protocol_version {
-            return fail(format!(
-                "it has protocol_version {}; expected at least {}",
-                self.config.protocol_version, previous.config.protocol_version
-            ));
-        }
+        self.check_version(previous).or_else(fail)?;
         if self.config.shards.len() != previous.config.shards.len() {
             return fail(format!(
                 "it has {} shards; expected {}",
@@ -199,6 +303,38 @@ impl EpochStart {
         self.config.validate().or_else(|error| fail(error.0))
     }
 
+    /// The version never decreases, and exactly an upgrade leads from an old one to the current one.
+    fn check_version(&self, previous: &Epoch) -> Result<(), String> {
+        let (version, previous_version) = (
+            self.config.protocol_version,
+            previous.config.protocol_version,
+        );
+        if get_rules_version(version) < get_rules_version(previous_version) {
+            return Err(format!(
+                "it has protocol_version {version}; expected at least {previous_version}"
+            ));
+        }
+        let is_upgrade = is_old_version(previous_version) && !is_old_version(version);
+        if is_upgrade != (self.reason == StartReason::Upgrade)
+            || is_upgrade != self.upgrade.is_some()
+        {
+            return Err(format!(
+                "its reason {:?} or its field upgrade does not fit a change of protocol_version from {previous_version} to {version}",
+                self.reason
+            ));
+        }
+        match &self.upgrade {
+            Some(upgrade)
+                if upgrade.base_height <= self.parent_height
+                    || upgrade.state_roots.len() != self.config.shards.len()
+                    || !self.dropped_blocks.is_empty() =>
+            {
+                Err("an upgrade needs a base above its parent, one entry of state_roots per shard, and no dropped_blocks".into())
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Names this start and the failed check.
     pub fn create_error(&self, reason: String) -> EpochError {
         EpochError {
@@ -209,7 +345,7 @@ impl EpochStart {
 }
 
 impl ApprovedEpochStart {
-    /// A migration or a recovery.
+    /// An upgrade or a recovery.
     pub fn new(start: EpochStart, approvals: Vec<Approval>) -> Self {
         Self {
             start,
@@ -225,7 +361,7 @@ impl ApprovedEpochStart {
         Ok(self.start.to_epoch())
     }
 
-    /// Checks that a quorum of `previous` has approved this migration or recovery.
+    /// Checks that a quorum of `previous` has approved this upgrade or recovery.
     pub fn verify_approvals(&self, previous: &Epoch) -> Result<(), EpochError> {
         let Self {
             start, approvals, ..
@@ -233,7 +369,7 @@ impl ApprovedEpochStart {
         let quorum = compute_quorum(previous.config.validators.len());
         if start.reason == StartReason::Reconfiguration
             || (start
-                .to_subject()
+                .to_subject(APPROVAL_NAMESPACE)
                 .verify_quorum(&previous.config.validators, approvals))
             .is_err()
         {

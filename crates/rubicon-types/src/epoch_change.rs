@@ -18,29 +18,16 @@ pub(crate) fn check_successor(
     next: &EpochConfig,
 ) -> Result<(), ConfigError> {
     let fail = |reason: String| Err(ConfigError(reason));
-    if !previous.has_v3_rules() {
-        return fail(format!(
-            "protocol version {} cannot start an epoch on a running chain; run `rubicon upgrade` first",
-            previous.protocol_version
-        ));
-    }
     if previous.epoch.checked_add(1) != Some(next.epoch) {
         return fail(format!(
             "next.epoch is {}; expected the successor of {}",
             next.epoch, previous.epoch
         ));
     }
-    if next.protocol_version < previous.protocol_version {
+    if next.protocol_version != previous.protocol_version {
         return fail(format!(
-            "protocol_version is {}; expected at least {}",
+            "protocol_version is {}; expected {}, because only `rubicon upgrade` changes it",
             next.protocol_version, previous.protocol_version
-        ));
-    }
-    if previous.has_v4_rules() && !next.has_v4_rules() {
-        return fail(format!(
-            "protocol_version is {}, which has the rules of version 3; the test version is {}",
-            next.protocol_version,
-            crate::TEST_PROTOCOL_VERSION
         ));
     }
     if next.shards.len() != previous.shards.len() {

@@ -7,30 +7,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Limits, MAX_SHARDS, MoneyConfig, PublicKey, block_size};
 
-/// The latest protocol version, in which a new chain starts.
-pub const PROTOCOL_VERSION: u32 = 4;
+/// The only protocol version that this program runs. `rubicon upgrade` converts a chain of an earlier one.
+pub const PROTOCOL_VERSION: u32 = 5;
 
-/// The first version that a running chain can leave. An upgrade of a stopped chain leads to it.
-pub const RECONFIGURABLE_VERSION: u32 = 3;
-
-/// A version with the rules of [`PROTOCOL_VERSION`], with which a test chain rehearses an upgrade.
-pub const TEST_PROTOCOL_VERSION: u32 = 1_000_004;
-
-/// The test version of release 0.5.0, which has the rules of version 3.
-const V3_TEST_PROTOCOL_VERSION: u32 = 1_000_000;
-
-/// Whether only a test chain may have `protocol_version`.
-pub fn is_test_version(protocol_version: u32) -> bool {
-    [V3_TEST_PROTOCOL_VERSION, TEST_PROTOCOL_VERSION].contains(&protocol_version)
-}
-
-/// The version whose rules apply in `protocol_version`.
+/// The version whose rules apply in `protocol_version`. Test chains of releases 0.5.0 and 0.6.0 had
+/// a second number for theirs.
 pub fn get_rules_version(protocol_version: u32) -> u32 {
     match protocol_version {
-        V3_TEST_PROTOCOL_VERSION => 3,
-        TEST_PROTOCOL_VERSION => PROTOCOL_VERSION,
+        1_000_000 => 3,
+        1_000_004 => 4,
         version => version,
     }
+}
+
+/// Whether only an earlier release runs `protocol_version`.
+pub fn is_old_version(protocol_version: u32) -> bool {
+    get_rules_version(protocol_version) < PROTOCOL_VERSION
 }
 
 /// The signature scheme of shard votes and certificates.
@@ -141,11 +133,10 @@ impl EpochConfig {
         }
     }
 
-    /// The next epoch, with the same members and parameters, under at least [`RECONFIGURABLE_VERSION`].
+    /// The next epoch, with the same members and parameters.
     pub fn create_successor(&self) -> Self {
         Self {
             epoch: self.epoch + 1,
-            protocol_version: self.protocol_version.max(RECONFIGURABLE_VERSION),
             ..self.clone()
         }
     }
@@ -173,8 +164,7 @@ impl EpochConfig {
             0 => 1..=1,
             _ => 2..=PROTOCOL_VERSION,
         };
-        let is_test_version = self.epoch > 1 && is_test_version(self.protocol_version);
-        if !versions.contains(&self.protocol_version) && !is_test_version {
+        if !versions.contains(&get_rules_version(self.protocol_version)) {
             return fail(format!(
                 "epoch {} has protocol_version {}; this program supports {} to {}",
                 self.epoch,

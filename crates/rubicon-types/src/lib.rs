@@ -53,12 +53,13 @@ pub use bounce::{Bounce, BounceList, BounceProof};
 pub use checkpoint::Checkpoint;
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use epoch::{
-    ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason,
+    ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason, StateRoots,
+    Upgrade,
 };
 pub use epoch_change::compute_max_turnover;
 pub use epoch_config::{
-    ConfigError, EpochConfig, PROTOCOL_VERSION, RECONFIGURABLE_VERSION, ShardAssignment,
-    TEST_PROTOCOL_VERSION, ValidatorKeys, VoteScheme, get_rules_version, is_test_version,
+    ConfigError, EpochConfig, PROTOCOL_VERSION, ShardAssignment, ValidatorKeys, VoteScheme,
+    get_rules_version, is_old_version,
 };
 pub use extensions::{Extension, ExtensionEntry, Extensions};
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};

@@ -14,8 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Approval, BaseConfig, ConfigError, Epoch, EpochConfig, Genesis, Hash, Limits, MemberProcess,
-    MoneyConfig, PROTOCOL_VERSION, SecretKey, approval::ApprovalSubject, compute_quorum,
-    epoch_change, is_test_version,
+    MoneyConfig, SecretKey, approval::ApprovalSubject, compute_quorum, epoch_change,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
@@ -180,8 +179,7 @@ impl ConfigChange {
         }
     }
 
-    /// Whether the change prepares the next epoch. Only such a change can set the members, the vote
-    /// scheme or the protocol version.
+    /// Whether the change prepares the next epoch. Only such a change can set the members or the vote scheme.
     pub fn starts_epoch(&self) -> bool {
         self.next.epoch != self.previous.epoch
     }
@@ -197,16 +195,6 @@ impl ConfigChange {
             collators: next.collators,
             shards: next.shards,
             ..config.clone()
-        }
-    }
-
-    /// `next` under the newest rules that this program has. A program that is too old for the next
-    /// epoch still follows the current one to its end.
-    fn create_checkable_config(&self) -> EpochConfig {
-        EpochConfig {
-            protocol_version: crate::get_rules_version(self.next.protocol_version)
-                .min(PROTOCOL_VERSION),
-            ..self.next.clone()
         }
     }
 
@@ -236,7 +224,7 @@ impl ConfigChange {
 
     /// Checks that `next` is valid as a genesis would be, and that a running chain can adopt it.
     pub fn validate(&self) -> Result<(), ConfigError> {
-        self.create_checkable_config().validate()?;
+        self.next.validate()?;
         let (previous, next) = (&self.previous, &self.next);
         next.money.validate_change(&previous.money)?;
         let mut supported = EpochConfig {
@@ -311,7 +299,7 @@ impl ConfigChange {
         }
         self.validate()?;
         // Ranges that opened under a higher limit stay in the commit record until they close.
-        let mut bound = self.create_checkable_config();
+        let mut bound = self.next.clone();
         let range_count = revisions.find_max_limit(config, |limits| limits.max_open_ranges);
         bound.limits.max_open_ranges = range_count.max(bound.limits.max_open_ranges);
         bound
@@ -395,12 +383,6 @@ impl SignedConfigChange {
             return Err(ConfigError(format!(
                 "money.issuer.genesis_supply is {}; expected {supply}",
                 issuer.genesis_supply
-            )));
-        }
-        let version = self.change.next.protocol_version;
-        if is_test_version(version) && !genesis.is_test_chain {
-            return Err(ConfigError(format!(
-                "protocol_version {version} is only for test chains"
             )));
         }
         (self

@@ -42,6 +42,7 @@ async fn new_client_takes_a_recovery_unless_a_collator_has_a_later_block() {
             parent_height: 5,
             parent_hash: Hash::ZERO,
             dropped_blocks: Vec::new(),
+            upgrade: None,
         };
         start.set_knowledge(SignerKnowledge {
             known_until_ms: get_master_time_ms(5),

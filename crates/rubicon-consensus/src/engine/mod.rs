@@ -46,7 +46,7 @@ impl Engine {
             Some(simplex_types::Certificate::Finalization(finalization)) => {
                 Floor::Finalized(finalization)
             }
-            _ => Floor::Genesis(Digest(node.members.epoch.parent_hash.0)),
+            _ => Floor::Genesis(Digest(node.members.epoch.base_hash.0)),
         };
         let callbacks = Callbacks(node.mailbox.clone());
         let blocker = MutingBlocker::new(node);

@@ -175,11 +175,13 @@ impl StartGate {
         }
     }
 
-    /// An archive may be empty before the first block of the genesis or a recovery.
-    /// Protocol version 1 had none.
+    /// An archive may be empty before the first block that consensus builds after the genesis, a
+    /// recovery or an upgrade.
     fn expects_archived_block(&self) -> bool {
-        let (members, head) = (&self.chain.node.members, self.chain.get_head().state);
-        !members.is_migrating() && head.height > 0 && head.config.epoch == members.epoch.number()
+        let (epoch, head) = (&self.chain.node.members.epoch, self.chain.get_head().state);
+        let is_upgrade_base =
+            epoch.base_height > epoch.parent_height && head.height <= epoch.base_height;
+        head.height > 0 && head.config.epoch == epoch.number() && !is_upgrade_base
     }
 
     /// Records the valid content of one report, and returns its `lacks_chain`.

@@ -293,7 +293,6 @@ impl Cluster {
             runtime: runtime.clone(),
             network: network.clone(),
             genesis,
-            supports_test_version: false,
         };
         let chain = match role {
             Role::Verifier { .. } => {

@@ -105,6 +105,19 @@ impl<E: Executor> ShardState<E> {
         Ok(Self::new(accounts, header, ProcessingPosition::default()))
     }
 
+    /// The state after a conversion block. This completes its `header` with the roots of `accounts`.
+    pub(crate) fn from_converted_accounts(
+        mut header: Header,
+        position: ProcessingPosition,
+        accounts: impl IntoIterator<Item = (Address, E::Account)>,
+    ) -> Result<Self, DecodeError> {
+        let accounts = Self::try_from_genesis_accounts(header.shard, accounts)?.accounts;
+        (header.state_root, header.account_count) =
+            (accounts.root(), accounts.entries.len() as u64);
+        header.addresses_root = accounts.buckets.table.tree.root();
+        Ok(Self::new(accounts, header, position))
+    }
+
     /// The header of the newest block.
     pub fn tip_header(&self) -> &Header {
         self.pending

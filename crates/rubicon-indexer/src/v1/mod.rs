@@ -97,7 +97,7 @@ async fn copy_master_blocks(database: &Arc<HistoryDatabase>, reader: &ArchiveRea
             return Ok(());
         };
         from_height = last.block.height + 1;
-        retry_archive(|| reader.archive().import_master_blocks(&blocks)).await;
+        retry_archive(|| reader.archive().import_master_blocks(0, &blocks)).await;
     }
 }
 

@@ -311,8 +311,7 @@ fn credit_to_an_address_that_is_no_public_key_bounces_from_version_4() {
 
 #[test]
 fn test_version_of_release_0_5_0_keeps_the_rules_of_version_3() {
-    for (protocol_version, expected) in [(1_000_000, 3), (rubicon_types::TEST_PROTOCOL_VERSION, 4)]
-    {
+    for (protocol_version, expected) in [(1_000_000, 3), (1_000_004, 4)] {
         let config = rubicon_types::EpochConfig {
             protocol_version,
             ..rubicon_types::EpochConfig::new(1)

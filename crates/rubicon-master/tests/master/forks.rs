@@ -130,6 +130,7 @@ fn start_recovery(
         parent_height: parent.summary.height,
         parent_hash: parent.summary.hash(),
         dropped_blocks: Vec::new(),
+        upgrade: None,
     };
     edit_start(&mut start);
     let approvals = vec![start.approve(0, &create_validator_key(0))];
@@ -282,6 +283,7 @@ fn other_start_proves_no_fork_if_it_is_the_recovery_of_a_drill() {
             parent_height: known.summary.height,
             parent_hash: known.summary.hash(),
             dropped_blocks: Vec::new(),
+            upgrade: None,
         };
         let approvals = vec![start.approve(0, &create_validator_key(0))];
         (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();

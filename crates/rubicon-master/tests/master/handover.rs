@@ -187,10 +187,13 @@ fn unsafe_changes_are_refused_with_the_reason() {
             "a collator twice",
         ),
         (|config| config.shards.truncate(1), "shards has 1 entries"),
-        (|config| config.protocol_version = 2, "expected at least 4"),
         (
-            |config| config.protocol_version = 1_000_000,
-            "the rules of version 3",
+            |config| config.protocol_version = 4,
+            "only `rubicon upgrade`",
+        ),
+        (
+            |config| config.protocol_version = 77,
+            "this program supports",
         ),
         (|config| config.epoch = 5, "next.epoch is 5"),
     ];
@@ -207,7 +210,6 @@ fn unsafe_changes_are_refused_with_the_reason() {
         assert!(error.0.contains(expected), "{error}; expected {expected}");
     }
     check_edit(replace_validator).unwrap();
-    check_edit(|config| config.protocol_version = 77).unwrap();
 }
 
 #[test]
@@ -463,6 +465,7 @@ fn undone_reconfiguration_does_not_end_its_epoch_by_time() {
         parent_height: fork.height,
         parent_hash: fork.hash(),
         dropped_blocks: Vec::new(),
+        upgrade: None,
     };
     let keys = (0..).zip(list_quorum_keys(&verifier));
     let approvals = keys
@@ -622,6 +625,7 @@ fn two_starts_of_one_epoch_are_a_fork_once_the_other_has_a_final_block() {
         parent_height: state.height,
         parent_hash: state.block_hash,
         dropped_blocks: Vec::new(),
+        upgrade: None,
     };
     start.set_resumptions(state.outages.iter_resumptions());
     let (_, kept, _) = run_branch(replace_validator);

@@ -78,7 +78,7 @@ fn invalid_and_unsupported_changes_are_refused_with_the_reason() {
     type Edit = fn(&mut EpochConfig);
     let cases: [(Edit, &str); 8] = [
         (|config| config.limits.max_block_work *= 2, "a slice of"),
-        (|config| config.protocol_version += 1, "next.epoch is 1"),
+        (|config| config.protocol_version -= 1, "next.epoch is 1"),
         (|config| config.validators.swap(0, 1), "next.epoch is 1"),
         (|config| config.collators.swap(0, 1), "next.epoch is 1"),
         (

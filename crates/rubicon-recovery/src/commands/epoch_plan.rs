@@ -1,6 +1,6 @@
 //! What `rubicon recover` and `rubicon upgrade` share: both propose, approve and apply a plan.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anstream::println;
 use anyhow::Result;
@@ -25,11 +25,21 @@ impl<Step: clap::Subcommand + Send> StepArguments<Step> {
         self,
         run_step: impl AsyncFnOnce(&Runtime, &Deployment, Step) -> Result<()>,
     ) -> Result<()> {
-        let deployment = Deployment::open(&self.deployment)?;
-        rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-            run_step(&runtime, &deployment, self.step).await
-        })?
+        run_on_deployment(&self.deployment, async |runtime, deployment| {
+            run_step(runtime, deployment, self.step).await
+        })
     }
+}
+
+/// Opens the deployment at `path`, and calls `run` in a runtime.
+pub fn run_on_deployment(
+    path: &Path,
+    run: impl AsyncFnOnce(&Runtime, &Deployment) -> Result<()>,
+) -> Result<()> {
+    let deployment = Deployment::open(path)?;
+    rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+        run(&runtime, &deployment).await
+    })?
 }
 
 #[derive(clap::Args)]
@@ -72,7 +82,7 @@ pub fn print_approval(plan: &Plan, consequence: &str) {
     );
 }
 
-fn describe_plan(
+pub fn describe_plan(
     Plan {
         start, previous, ..
     }: &Plan,

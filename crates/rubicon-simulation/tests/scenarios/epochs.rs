@@ -8,16 +8,16 @@ use rubicon_network::{Channel, UNLISTED_NODE, simulated::LinkConditions};
 use rubicon_simulation::{
     ChainParameters, Cluster, Fault,
     MemberChange::{
-        self, AddValidator, RaiseVersion, RemoveValidator, ReplaceCollator, ReplaceValidator,
-        RotateCollators, RotateCommittees,
+        self, AddValidator, RemoveValidator, ReplaceCollator, ReplaceValidator, RotateCollators,
+        RotateCommittees,
     },
     Traffic, run_scenario,
 };
 use rubicon_store::Store;
-use rubicon_types::{ApprovedEpochStart, EpochStart, NodeId, SizeBounds, StartReason, TICK_MS};
+use rubicon_types::{ApprovedEpochStart, EpochStart, NodeId, StartReason, TICK_MS};
 
 use crate::{
-    SOURCE, assert_event, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
+    SOURCE, create_hot_traffic, create_pruning_parameters, create_tiny_parameters,
     sync::wait_until_ready, warm_up,
 };
 
@@ -213,41 +213,7 @@ fn stopped_and_wiped_validators_rejoin_several_epochs_later() {
     });
 }
 
-#[test]
-fn version_rises_once_a_quorum_supports_it_and_stops_an_older_program() {
-    run_scenario(8, create_tiny_parameters(), async |cluster| {
-        start_traffic(cluster).await;
-        let restart_node = async |id, is_supported| {
-            cluster.set_supports_test_version(id, is_supported);
-            cluster.start_node(id);
-            wait_until_ready(cluster, id, 10_000).await;
-        };
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        restart_node(verifiers[0], false).await;
-        restart_node(verifiers[1], false).await;
-        prepare_epoch(cluster, &[RaiseVersion]).await;
-        cluster.wait_for_blocks(12, 10_000).await;
-        assert_eq!(get_epoch_number(cluster), 1);
-
-        restart_node(verifiers[0], true).await;
-        cluster.wait_for_activation(5_000).await;
-        cluster.wait_for_blocks(3, 5_000).await;
-        assert_event(cluster, "node exited as too old");
-        cluster.start_node(verifiers[1]);
-        let has_exited = || cluster.get_event_count("node exited as too old") == 2;
-        cluster
-            .wait_until("the old program exits again", 2_000, has_exited)
-            .await;
-        restart_node(verifiers[1], true).await;
-    });
-}
-
-/// Stops every node between two master blocks, logs an upgrade's start, and starts them again.
-pub(crate) async fn upgrade_stopped_chain(cluster: &Cluster) {
-    restart_in_next_epoch(cluster, |_| {}).await;
-}
-
-/// Like [`upgrade_stopped_chain`], after `edit_start` has changed the epoch start.
+/// Stops every node between two master blocks, logs the start that `edit_start` has changed, and starts them again.
 pub(crate) async fn restart_in_next_epoch(
     cluster: &Cluster,
     edit_start: impl FnOnce(&mut EpochStart),
@@ -264,6 +230,7 @@ pub(crate) async fn restart_in_next_epoch(
         parent_height: parent.height,
         parent_hash: parent.block_hash,
         dropped_blocks: Vec::new(),
+        upgrade: None,
     };
     edit_start(&mut start);
     let validators = (0..).zip(chain.list_verifiers(SOURCE));
@@ -278,41 +245,6 @@ pub(crate) async fn restart_in_next_epoch(
     }
     nodes.iter().for_each(|node| cluster.start_node(*node));
     cluster.wait_for_blocks(2, 10_000).await;
-}
-
-#[test]
-fn blocks_of_version_2_are_replanned_with_their_own_limits_in_version_3() {
-    let mut parameters = ChainParameters {
-        protocol_version: 2,
-        ..create_tiny_parameters()
-    };
-    // The highest `max_open_ranges` of version 2, with which version 3 tightens the other limits.
-    let [old_bounds, new_bounds] = [2, 3].map(|version| SizeBounds::from_payment_rules(version, 1));
-    parameters.execution_rounds = 1;
-    let limits = &mut parameters.limits;
-    while old_bounds.check_limits(limits).is_ok() {
-        limits.max_open_ranges += 1;
-    }
-    limits.max_open_ranges -= 1;
-    assert_ne!(new_bounds.fit_limits(limits), *limits);
-    run_scenario(15, parameters, async |cluster| {
-        let traffic = Traffic {
-            payments_per_s: 120,
-            hot_percent: 100,
-            ..create_hot_traffic(cluster, &[SOURCE], 14)
-        };
-        warm_up(cluster, traffic).await;
-        cluster.stop_traffic();
-        cluster.wait_for_blocks(10, 10_000).await;
-        let height = cluster.get_height(SOURCE);
-        upgrade_stopped_chain(cluster).await;
-        let replica = cluster
-            .get_replica(cluster.get_owner(SOURCE), SOURCE)
-            .unwrap();
-        for height in 1..=height {
-            replica.trace_block(height).await.unwrap();
-        }
-    });
 }
 
 #[test]

@@ -89,10 +89,7 @@ fn payment_to_a_draining_hot_account_does_not_stop_its_shard() {
 
 #[test]
 fn removing_a_forwarding_rule_lifts_the_throttle() {
-    check_rule_removal_lifts_the_throttle(create_slow_account_parameters());
-}
-
-pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
+    let parameters = create_slow_account_parameters();
     run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let key = &cluster.chain.accounts[SOURCE.index()][2];
@@ -132,12 +129,7 @@ pub fn check_rule_removal_lifts_the_throttle(parameters: ChainParameters) {
 
 #[test]
 fn unlisted_ranges_do_not_delay_other_accounts() {
-    check_unlisted_ranges_spare_other_accounts(4);
-}
-
-pub fn check_unlisted_ranges_spare_other_accounts(protocol_version: u32) {
     let parameters = ChainParameters {
-        protocol_version,
         accounts_per_shard: 160,
         ..create_slow_account_parameters()
     };
@@ -163,12 +155,7 @@ pub fn check_unlisted_ranges_spare_other_accounts(protocol_version: u32) {
 
 #[test]
 fn bounces_into_a_backlog_throttle_their_sender() {
-    check_bounces_throttle_their_sender(4);
-}
-
-pub fn check_bounces_throttle_their_sender(protocol_version: u32) {
     let mut parameters = ChainParameters {
-        protocol_version,
         accounts_per_shard: 64,
         ..ChainParameters::default()
     };

@@ -15,6 +15,7 @@ mod evidence;
 mod failed_terms;
 mod failover;
 mod floods;
+mod full_blocks;
 mod hot_accounts;
 mod keys;
 mod known_issues;
@@ -34,7 +35,6 @@ mod sites;
 mod slow_links;
 mod slow_restarts;
 mod sync;
-mod upgrades;
 mod votes;
 
 use rubicon_client::proto::PaymentStatus;

@@ -8,7 +8,7 @@ fn first_seeds_pass() {
 }
 
 #[test]
-fn seeds_of_earlier_protocol_versions_pass() {
+fn further_seeds_pass() {
     (7..10).for_each(|seed| drop(run_seed(seed)));
 }
 

@@ -70,32 +70,25 @@ fn copy_is_recognized_although_its_first_starts_fail() {
 }
 
 #[test]
-fn directory_without_markers_is_complete_only_if_allowed_and_gets_the_golden_marker() {
+fn directory_without_markers_is_incomplete_and_gets_the_golden_marker() {
     run_simulated(1, async |runtime| {
-        for allows_unmarked_log in [true, false] {
-            let (disk, segment) = (MemoryDisk::new(5), "log.v1.000000000007.0123456789abcdef");
-            disk.create_file(segment).unwrap();
-            let config = StoreConfig {
-                allows_unmarked_log,
-                ..StoreConfig::default()
-            };
-            let (store, _) =
-                Store::open(runtime.clone(), Arc::new(disk.clone()), CHAIN_ID, config).unwrap();
-            assert_eq!(store.is_incomplete(), !allows_unmarked_log);
-            store.mark_complete().await.unwrap();
-            let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
-            let length_bytes = disk.open_file(segment).unwrap().get_length().unwrap();
-            let length_file = format!("length.7.{length_bytes}");
-            let version_marker = "log.v3.newer-release.required";
-            let expected = [
-                &length_file,
-                segment,
-                marker,
-                version_marker,
-                "synced_length",
-            ];
-            assert_eq!(disk.list_files().unwrap(), expected);
-        }
+        let (disk, segment) = (MemoryDisk::new(5), "log.v5.000000000007.0123456789abcdef");
+        disk.create_file(segment).unwrap();
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        assert!(store.is_incomplete());
+        store.mark_complete().await.unwrap();
+        let marker = "log.v2-origin.000000000007.aa269631f2ca76e1";
+        let length_bytes = disk.open_file(segment).unwrap().get_length().unwrap();
+        let length_file = format!("length.7.{length_bytes}");
+        let version_marker = "log.upgrade.newer-release.required";
+        let expected = [
+            &length_file,
+            version_marker,
+            marker,
+            segment,
+            "synced_length",
+        ];
+        assert_eq!(disk.list_files().unwrap(), expected);
     });
 }
 
@@ -167,7 +160,7 @@ pub async fn take_file_incompleteness(runtime: &Runtime, directory: &Path) -> bo
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn restores_on_a_real_file_system_are_recognized() {
     let runtime = Runtime::for_tokio(1);
-    let restore_in_place = "cp -p backup/log.v1.* data/";
+    let restore_in_place = "cp -p backup/log.v5.* data/";
     for (script, expected) in [
         ("true", false),
         ("mkdir links && ln data/* links && rm -r links", false),

@@ -70,7 +70,7 @@ async fn records_and_snapshots_are_visible_to_a_reader_and_after_reopening() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn file_that_cannot_be_opened_fails_the_store() {
-    for prefix in ["snapshot.v1.", "log.v1."] {
+    for prefix in ["snapshot.v5.", "log.v5."] {
         let directory = tempfile::tempdir().unwrap();
         let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
         let (runtime, config) = (Runtime::for_tokio(1), StoreConfig::default());

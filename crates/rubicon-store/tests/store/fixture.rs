@@ -82,7 +82,7 @@ pub fn list_segment_files(disk: &MemoryDisk) -> Vec<String> {
     disk.list_files()
         .unwrap()
         .into_iter()
-        .filter(|name| name.starts_with("log.v1."))
+        .filter(|name| name.starts_with("log.v5."))
         .collect()
 }
 

@@ -1,8 +1,8 @@
-//! Golden bytes of format version 1.
+//! Golden bytes of the framing, which versions 1 and 5 share.
 
 use std::sync::Arc;
 
-use rubicon_store::{Disk, MemoryDisk, Store, StoreConfig};
+use rubicon_store::{Disk, MemoryDisk, OldDisk, Store, StoreConfig};
 
 use crate::fixture::*;
 
@@ -25,7 +25,8 @@ fn golden_files_are_readable() {
             .write_at(0, &content)
             .unwrap();
     }
-    let (store, records) = Store::open_read_only(Arc::new(disk), CHAIN_ID).unwrap();
+    let (store, records) =
+        Store::open_read_only(Arc::new(OldDisk(Arc::new(disk))), CHAIN_ID).unwrap();
     assert_eq!(store.list_damage(), []);
     let summary: Vec<_> = records
         .iter()
@@ -43,7 +44,7 @@ fn writer_produces_the_golden_first_segment_and_snapshot() {
     run_simulated(0, async |runtime| {
         // An empty first segment fixes its salt, which is otherwise random.
         let disk = MemoryDisk::new(0);
-        disk.create_file("log.v1.000000000000.0123456789abcdef")
+        disk.create_file("log.v5.000000000000.0123456789abcdef")
             .unwrap();
         let config = StoreConfig {
             budget_bytes: 0,
@@ -56,7 +57,11 @@ fn writer_produces_the_golden_first_segment_and_snapshot() {
         write_snapshot(&store, 3).await.unwrap();
         store.close().await.unwrap();
         for (name, expected) in parse_golden_files().step_by(2) {
-            assert_eq!(read_file(&disk, name), expected, "{name}");
+            assert_eq!(
+                read_file(&disk, &name.replace(".v1.", ".v5.")),
+                expected,
+                "{name}"
+            );
         }
     });
 }
@@ -66,10 +71,10 @@ fn only_opening_for_writing_creates_the_durable_version_marker() {
     run_simulated(0, async |runtime| {
         for has_log in [false, true] {
             let disk = MemoryDisk::new(0);
-            // Release 0.4.0 refuses any name `log.VERSION.*.*` whose version it does not know.
-            let has_marker = || disk.open_file("log.v3.newer-release.required").is_ok();
+            // Each earlier release refuses any name `log.VERSION.*.*` whose version it does not know.
+            let has_marker = || disk.open_file("log.upgrade.newer-release.required").is_ok();
             if has_log {
-                disk.create_file("log.v1.000000000000.0123456789abcdef")
+                disk.create_file("log.v5.000000000000.0123456789abcdef")
                     .unwrap();
                 Store::open_read_only(Arc::new(disk.clone()), CHAIN_ID).unwrap();
                 assert!(!has_marker());

@@ -8,6 +8,7 @@ mod fixture;
 mod format;
 mod known_issues;
 mod log;
+mod old_store;
 mod pruning;
 mod retirement;
 mod snapshot;

@@ -33,7 +33,7 @@ fn flipped_truncated_or_renamed_snapshot_is_refused() {
     run_simulated(2, async |runtime| {
         let disk = MemoryDisk::new(2);
         let (store, _) = open_store(&runtime, &disk).unwrap();
-        let name = "snapshot.v1.003.000000000001";
+        let name = "snapshot.v5.003.000000000001";
         let is_damaged = async |height| {
             matches!(
                 store.read_snapshot(3, height).await,
@@ -49,7 +49,7 @@ fn flipped_truncated_or_renamed_snapshot_is_refused() {
             assert!(is_damaged(1).await);
         }
         write_snapshot(&store, 1).await.unwrap();
-        disk.rename_file(name, "snapshot.v1.003.000000000002")
+        disk.rename_file(name, "snapshot.v5.003.000000000002")
             .unwrap();
         assert!(is_damaged(2).await);
         store.sync().await.unwrap();

@@ -74,6 +74,8 @@ impl Genesis {
             config: Arc::new((&self.config).into()),
             parent_height: 0,
             parent_hash: chain_id,
+            base_height: 0,
+            base_hash: chain_id,
         }
     }
 

@@ -3,18 +3,18 @@
 use std::{
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anstream::{eprintln, println};
 use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
-use rubicon_deploy::{
-    ChainSpec, Deployment, LocalCluster, LocalOptions, Supervisor, SupervisorEvent,
-};
+use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};
+use rubicon_ledger::PaymentsApplication;
+use rubicon_recovery::UpgradeStatus;
 use rubicon_runtime::RuntimeConfig;
 use rubicon_types::{
-    Currency, Genesis, RECONFIGURABLE_VERSION, SecretKey, derive_account_key, format_amount,
+    Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key, format_amount,
 };
 
 use super::host::register_stop_signals;
@@ -31,8 +31,6 @@ const ISSUER_KEY_INDEX: u64 = u64::MAX;
 
 /// The accounts that `rubicon bench --api` can use.
 const TEST_ACCOUNT_COUNT: u64 = 10_000;
-
-const UPGRADE_STEP_TIMEOUT: Duration = Duration::from_secs(120);
 
 const DEMO_PAYMENT_COUNT: usize = 5;
 
@@ -70,8 +68,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let url = deployment
         .get_gateway_url()
         .context("the topology has no gateway")?;
-    rubicon_deploy::confirm_local_start(deployment)?;
     upgrade_chain(deployment)?;
+    rubicon_deploy::confirm_local_start(deployment)?;
     supervisor.start_all()?;
     println!(
         "starting {} shards and {} validators as {} processes in {}",
@@ -89,9 +87,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
             }
             SupervisorEvent::Left(name) => println!("{name} has left the chain"),
             SupervisorEvent::Ready => {
-                if deployment.genesis.config.protocol_version == 1 {
-                    upgrade_migrated_chain(supervisor, url)?;
-                }
                 has_been_ready = true;
                 print_usage(
                     deployment,
@@ -110,43 +105,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
     supervisor.stop_all()
 }
 
-/// Approves protocol version 3 with the devnet's validator keys.
+/// Converts the chain of an earlier release, with the devnet's validator keys.
 fn upgrade_chain(deployment: &Deployment) -> Result<()> {
-    let is_upgraded = rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
-        rubicon_recovery::upgrade_local_chain(
-            &rubicon_ledger::PaymentsApplication,
-            &runtime,
-            deployment,
-        )
-        .await
+    match rubicon_recovery::find_upgrade_status(deployment)? {
+        UpgradeStatus::Current => return Ok(()),
+        // A validator approves only with a complete directory.
+        UpgradeStatus::Old => rubicon_deploy::confirm_local_start(deployment)?,
+        UpgradeStatus::Committed => {}
+    }
+    rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
+        rubicon_recovery::upgrade_local_chain(&PaymentsApplication, &runtime, deployment).await
     })??;
-    if is_upgraded {
-        println!("upgraded the chain to protocol version {RECONFIGURABLE_VERSION}");
-        // Opening the stores has consumed the earlier confirmation.
-        rubicon_deploy::confirm_local_start(deployment)?;
-    }
-    Ok(())
-}
-
-/// A chain of 0.3.0 migrates to version 2 while it runs, and only then can it be upgraded.
-fn upgrade_migrated_chain(supervisor: &Supervisor, url: &str) -> Result<()> {
-    let needs_upgrade = tokio::runtime::Runtime::new()?.block_on(async {
-        let client = Client::connect(url).await?;
-        let is_outdated = client.fetch_config().await?.protocol_version < RECONFIGURABLE_VERSION;
-        if is_outdated {
-            // An upgrade follows a block of the current epoch.
-            let next_blocks = client.wait_for_revision(client.get_summary().await?.master_height);
-            (tokio::time::timeout(UPGRADE_STEP_TIMEOUT, next_blocks).await)
-                .context("the migrated chain makes no blocks")?;
-        }
-        anyhow::Ok(is_outdated)
-    })?;
-    if needs_upgrade {
-        supervisor.stop_all()?;
-        upgrade_chain(supervisor.deployment())?;
-        supervisor.start_all()?;
-        supervisor.wait_until_ready(UPGRADE_STEP_TIMEOUT)?;
-    }
+    println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");
     Ok(())
 }
 

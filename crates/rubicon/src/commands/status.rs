@@ -7,7 +7,7 @@ use rubicon_client::{
     proto::{PaymentLocator, PaymentResult},
 };
 use rubicon_master::MasterState;
-use rubicon_types::{Hash, PROTOCOL_VERSION, RECONFIGURABLE_VERSION};
+use rubicon_types::Hash;
 
 use crate::client_arguments::ApiArguments;
 use crate::output::{OutputArguments, format_table};
@@ -58,12 +58,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         let printed = arguments.output.print_value(&status, |status| {
             format_chain(status, &collator_names) + &pending_change
         });
-        let version = client.get_base_config().protocol_version;
-        if version < RECONFIGURABLE_VERSION {
-            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {RECONFIGURABLE_VERSION} with `rubicon upgrade`");
-        } else if version < PROTOCOL_VERSION {
-            anstream::eprintln!("the chain runs protocol version {version}; its operators can approve version {PROTOCOL_VERSION} with `rubicon reconfigure --protocol-version {PROTOCOL_VERSION}`");
-        }
         for shard in &status.shards {
             ensure!(
                 shard.state != "stalled",

@@ -181,7 +181,7 @@ fn check_pruned_history_survives(directory: &Path, archive_table: &str) {
         old_segments.extend(
             entries
                 .map(|entry| entry.unwrap().path())
-                .filter(|path| path.to_str().unwrap().contains("log.v1.")),
+                .filter(|path| path.to_str().unwrap().contains("log.v5.")),
         );
     }
     assert!(old_segments.len() >= 3);

@@ -211,21 +211,18 @@ fn only_one_of_a_change_and_its_withdrawal_is_reported_as_included() {
     let directory = create_directory(&[]);
     let devnet = Devnet::start(directory.path(), "--shards 1 --validators 1");
     let url = devnet.deployment.get_gateway_url().unwrap();
-    let commands = [
-        ("change", "--protocol-version 1000004"),
-        ("withdrawal", "--fee 1"),
-    ]
-    .map(|(name, flags)| {
-        devnet.run_client(&format!("reconfigure propose --output {name} {flags}"));
-        run_command(
-            directory.path(),
-            &format!("reconfigure sign {name} --key chain/nodes/verifier-0-0/key"),
-        );
-        create_command(
-            directory.path(),
-            &format!("reconfigure submit {name} --sync-timeout-s 1 --api {url}"),
-        )
-    });
+    let commands =
+        [("change", "--collators 0=1,0"), ("withdrawal", "--fee 1")].map(|(name, flags)| {
+            devnet.run_client(&format!("reconfigure propose --output {name} {flags}"));
+            run_command(
+                directory.path(),
+                &format!("reconfigure sign {name} --key chain/nodes/verifier-0-0/key"),
+            );
+            create_command(
+                directory.path(),
+                &format!("reconfigure submit {name} --sync-timeout-s 1 --api {url}"),
+            )
+        });
     let processes = commands.map(|mut command| command.stdout(Stdio::piped()).spawn().unwrap());
     let [first, second] = processes.map(|process| {
         String::from_utf8_lossy(&process.wait_with_output().unwrap().stdout)

@@ -65,7 +65,7 @@ fn list_running_replicas(cluster: &Cluster, shard: ShardId) -> Vec<NodeId> {
 /// Flips one bit of each occurrence of `pattern` in the log of `node`, and returns their number.
 fn damage_log(cluster: &Cluster, node: NodeId, pattern: &[u8]) -> usize {
     let (disk, mut match_count) = (cluster.get_disk(node), 0);
-    for name in (disk.list_files().unwrap().iter()).filter(|name| name.starts_with("log.v1.")) {
+    for name in (disk.list_files().unwrap().iter()).filter(|name| name.starts_with("log.v5.")) {
         let file = disk.open_file(name).unwrap();
         let bytes = file.read_at(0, usize::MAX).unwrap();
         for (offset, window) in (0..).zip(bytes.windows(pattern.len())) {

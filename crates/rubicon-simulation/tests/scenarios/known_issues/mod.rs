@@ -3,7 +3,6 @@
 mod admission;
 mod byzantine;
 mod clocks;
-mod congestion;
 mod latency;
 mod overload;
 mod recoveries;

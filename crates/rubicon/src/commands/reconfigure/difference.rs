@@ -13,7 +13,6 @@ pub(super) fn list_fields(value: &impl Serialize) -> Result<Map<String, Value>> 
 fn list_values(config: &EpochConfig) -> Result<Map<String, Value>> {
     let mut values = Map::from_iter([
         ("epoch".into(), config.epoch.into()),
-        ("protocol_version".into(), config.protocol_version.into()),
         (
             "vote_scheme".into(),
             serde_json::to_value(config.vote_scheme)?,

@@ -25,9 +25,6 @@ pub struct MemberArguments {
     /// A shard's preferred owner and its standbys, by the collators' new indexes. Repeats
     #[arg(long = "collators", value_name = "SHARD=N,...", value_parser = parse_assignment)]
     collators: Vec<(usize, Vec<u16>)>,
-    /// The protocol version of the new epoch
-    #[arg(long, value_name = "N")]
-    protocol_version: Option<u32>,
 }
 
 fn parse_assignment(text: &str) -> Result<(usize, Vec<u16>)> {
@@ -82,7 +79,6 @@ impl MemberArguments {
         for (shard, indexes) in &self.collators {
             get_assignment(next, *shard)?.collators.clone_from(indexes);
         }
-        next.protocol_version = self.protocol_version.unwrap_or(next.protocol_version);
         self.check_collators(change)
     }
 

@@ -207,7 +207,6 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
             "--add new/hosts/new.json",
             "the new collator 2 has no shard",
         ),
-        ("--protocol-version 5", "this program supports"),
         ("--redraw-committees", "nothing to redraw"),
     ] {
         devnet.run_failing_client(
@@ -217,7 +216,7 @@ fn host_with_only_the_public_files_is_added_and_removed_by_separate_approvals() 
     }
     run_under_load(&devnet, || {
         devnet.run_failing_client(
-            "reconfigure --deployment chain --protocol-version 1000004 --sync-timeout-s 1",
+            "reconfigure --deployment chain --add new/hosts/new.json --collators 0=2,0 --sync-timeout-s 1",
             "epoch 2 has not started",
         );
         devnet.run_client("reconfigure --deployment chain --cancel-pending");
@@ -334,62 +333,6 @@ fn committees_are_redrawn_from_every_validators_share() {
         devnet.run_client("reconfigure submit change");
     });
     assert_eq!(get_status(&devnet)["epoch"], 3);
-}
-
-#[test]
-fn protocol_version_rises_after_a_rolling_restart_and_an_old_process_stops() {
-    let temporary_directory = TempDir::new().unwrap();
-    let directory = temporary_directory.path();
-    let spec = ChainSpec {
-        opening_balances: vec![(derive_account_key(1, 0).address(), 1_000_000)],
-        ..ChainSpec::for_test_chain(1, 1, 4)
-    };
-    let cluster =
-        LocalCluster::create(&spec, directory, crate::common::create_local_options()).unwrap();
-    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
-    supervisor.start_all().unwrap();
-    for name in [
-        "collator-0",
-        "collator-1",
-        "verifier-0-0",
-        "verifier-1-0",
-        "verifier-2-0",
-    ] {
-        supervisor.wait_until_ready(crate::common::TIMEOUT).unwrap();
-        let (node, _) = deployment.topology.find_named_node(name).unwrap();
-        let path = deployment.get_config_path(node);
-        let config = fs::read_to_string(&path).unwrap();
-        fs::write(path, format!("enable_test_version = true\n{config}")).unwrap();
-        supervisor.stop_nodes(&[node]).unwrap();
-        supervisor.start_node(node).unwrap();
-    }
-    let url = deployment.get_gateway_url().unwrap();
-    let output = run_command(
-        directory,
-        &format!("reconfigure --protocol-version 1000004 --sync-timeout-s 60 --api {url}"),
-    );
-    assert!(
-        output.contains("protocol_version: 4 -> 1000004"),
-        "{output}"
-    );
-    let mut failure = None;
-    wait_until("the old process stops", || {
-        failure = supervisor.check_processes().err();
-        failure.is_some()
-    });
-    let message = failure.unwrap().to_string();
-    assert!(
-        message.starts_with("verifier-3-0") && message.contains("this program is too old"),
-        "{message}"
-    );
-    deployment.create_account_keys(1).unwrap();
-    run_command(
-        directory,
-        &format!(
-            "pay --from accounts/0.key --to {} --amount 1 --api {url}",
-            create_address(0)
-        ),
-    );
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Migrates killed chains of earlier releases with real processes.
+//! Upgrades killed chains of earlier releases with real processes.
 //! `scripts/create_chain_fixture.py` describes them.
 
 mod altered_credits;
@@ -10,17 +10,14 @@ mod upgrade_plans;
 use std::{fs, path::Path, process::Command, time::Duration};
 
 use crate::common::{
-    Devnet, TIMEOUT, create_local_options, parquet_rows::export_rows, parse_json, run_command,
-    wait_until,
+    create_command, parquet_rows::export_rows, parse_json, run_command, wait_until,
 };
 use rubicon_client::{
     Client,
     json::PaymentJson,
     proto::{PaymentStatus, WaitLevel},
 };
-use rubicon_deploy::{AdminClient, Deployment, LocalCluster, PortReservations};
-use rubicon_types::NodeId;
-use rustix::process::Signal;
+use rubicon_deploy::{Deployment, PortReservations};
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -97,10 +94,8 @@ impl Fixture {
             for field in ["height", "master_height", "logical_time", "chain_time_ms"] {
                 entry.as_object_mut().unwrap().remove(field);
             }
-            if self.epoch > 0 {
-                // It executes in version 3, whose entry ids also name the epoch.
-                entry.as_object_mut().unwrap().remove("id");
-            }
+            // An id names the block and its epoch.
+            entry.as_object_mut().unwrap().remove("id");
         }
         entry
     }
@@ -128,26 +123,31 @@ impl Fixture {
         }
     }
 
-    /// Every old block is exported unchanged. It replays, and so do the first new blocks.
+    /// Every old block is exported unchanged. The conversion block follows it, and a new block replays.
     fn check_blocks(&self) {
         for shard in 0..SHARD_COUNT {
             let path = self.directory().join(format!("blocks/{shard}.jsonl"));
-            let expected = parse_json_lines(&fs::read_to_string(path).unwrap());
+            let mut expected = parse_json_lines(&fs::read_to_string(path).unwrap());
             let blocks =
                 parse_json_lines(&self.run_client(&format!("export --shard {shard} --from 1")));
             let last_epoch = expected.last().unwrap()["header"]["epoch"]
                 .as_u64()
                 .unwrap();
-            let is_upgraded = self.expected["batch"].is_null();
-            assert_eq!(
-                blocks[expected.len()]["header"]["epoch"],
-                last_epoch + u64::from(is_upgraded)
-            );
-            for height in 1..=expected.len() + 2 {
-                let arguments =
-                    format!("replay --data-dir chain --shard {shard} --height {height}");
-                let report = run_command(self.directory(), &arguments);
-                assert!(report.contains("identical"), "{report}");
+            let (old, new) = (&blocks[expected.len() - 1], &blocks[expected.len()]);
+            assert_eq!(new["header"]["epoch"], last_epoch + 1);
+            assert_eq!(new["header"]["parent_hash"], old["hash"]);
+            let replay =
+                |height| format!("replay --data-dir chain --shard {shard} --height {height}");
+            let report = run_command(self.directory(), &replay(blocks.len()));
+            assert!(report.contains("identical"), "{report}");
+            let mut command = create_command(self.directory(), &replay(expected.len()));
+            let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+            assert!(error.contains("precedes the end of the upgrade"), "{error}");
+            for (block, expected) in blocks.iter().zip(&mut expected) {
+                // The archive keeps no certificate of an idle block.
+                if block["certified_at_ms"] == 0 && expected["groups"] == Value::Array(Vec::new()) {
+                    expected["certified_at_ms"] = 0.into();
+                }
             }
             assert_extends(&blocks[..expected.len()].into(), &expected.into(), "blocks");
         }
@@ -218,15 +218,6 @@ impl Fixture {
             fs::write(self.directory().join("receipt.json"), receipt).unwrap();
             self.verify_proof("receipt.json");
         }
-    }
-
-    fn is_upgrade_requested(&self) -> bool {
-        let arguments = format!("status --api {}", self.get_gateway_url());
-        let output = crate::common::create_command(self.directory(), &arguments)
-            .output()
-            .unwrap();
-        assert!(!output.stdout.is_empty());
-        String::from_utf8_lossy(&output.stderr).contains("`rubicon upgrade`")
     }
 
     fn check_new_issuer(&self) {
@@ -307,153 +298,6 @@ fn assert_extends(actual: &Value, expected: &Value, path: &str) {
             }
         }
         _ => assert_eq!(actual, expected, "{path}"),
-    }
-}
-
-#[test]
-fn quorum_keeps_a_block_that_only_the_absent_validator_knows_as_final() {
-    let fixture = Fixture::unpack("0.3.0");
-    let cluster =
-        LocalCluster::resume(&fixture.directory().join("chain"), create_local_options()).unwrap();
-    let (supervisor, topology) = (
-        &cluster.supervisor,
-        &cluster.supervisor.deployment().topology,
-    );
-    let [late, other] = [0, 1].map(|validator| topology.find_consensus_node(validator).unwrap());
-    for node in supervisor
-        .list_nodes()
-        .into_iter()
-        .filter(|node| *node != late)
-    {
-        rubicon_deploy::confirm_start(supervisor.deployment(), &[node]).unwrap();
-        supervisor.start_node(node).unwrap();
-    }
-    let is_ready = |node: NodeId| {
-        AdminClient::new(TIMEOUT).is_ready(&topology.nodes[node.index()].admin_address)
-    };
-    wait_until("the quorum is ready", || {
-        (supervisor.list_nodes().into_iter()).all(|node| node == late || is_ready(node))
-    });
-    fixture.check_accounts();
-    fixture.check_blocks();
-
-    supervisor.start_node(late).unwrap();
-    supervisor.wait_until_ready(TIMEOUT).unwrap();
-    supervisor.kill_nodes(&[other]).unwrap();
-    fixture.check_new_payment("1006007");
-    assert!(fixture.is_upgrade_requested());
-}
-
-/// A recovery from a backup can return a chain to version 3, after a batch has signed with a nonce.
-#[test]
-fn batch_with_a_nonce_finishes_in_version_3() {
-    let fixture = Fixture::unpack("0.4.0");
-    let devnet = Devnet::start(fixture.directory(), "");
-    let payer = fixture.get_address("payer");
-    for (index, is_expired) in [(0, false), (1, true)] {
-        let (name, recipient) = (
-            format!("rows-{index}.csv"),
-            crate::common::create_address(index),
-        );
-        let rows = format!("to,amount (smallest units)\n{recipient},5\n");
-        fs::write(fixture.directory().join(&name), rows).unwrap();
-        let pay = format!("pay --account {payer} --batch {name}");
-        fixture.run_client(&format!("{pay} --prepare --state-dir other"));
-        let path = fixture.directory().join(format!("{name}.journal"));
-        let mut entries = parse_json_lines(&fs::read_to_string(&path).unwrap());
-        let terms = &mut entries.last_mut().unwrap()["signing"]["terms"];
-        (terms["nonce"], terms["signers"]) = (7.into(), Value::Array(Vec::new()));
-        if is_expired {
-            terms["expires_at_ms"] = (rubicon_client::get_unix_time_ms() - 2_000).into();
-        }
-        let lines = entries.iter().map(|entry| format!("{entry}\n"));
-        fs::write(&path, String::from_iter(lines)).unwrap();
-
-        fixture.run_client(&format!("{pay} --from keys/payer.key"));
-        assert_eq!(devnet.get_balance(&recipient), "5");
-    }
-}
-
-#[test]
-fn upgrade_keeps_a_final_block_that_its_approvers_hold_only_as_notarized() {
-    let fixture = Fixture::unpack("0.4.0");
-    let directory = fixture.directory().join("chain");
-    let cluster = LocalCluster::resume(&directory, create_local_options()).unwrap();
-    let (supervisor, deployment) = (&cluster.supervisor, cluster.supervisor.deployment());
-    // Runs a step as an operator whose machine has only `validator`, and returns its error.
-    let run_step = |validator: u16, step: &str| {
-        let mut others = supervisor.list_nodes();
-        others.retain(|&node| Some(node) != deployment.topology.find_consensus_node(validator));
-        let paths = others.iter().map(|&node| deployment.get_config_path(node));
-        paths
-            .clone()
-            .for_each(|path| fs::rename(&path, path.with_extension("remote")).unwrap());
-        let output = crate::common::create_command(&directory, &format!("upgrade {step}"))
-            .output()
-            .unwrap();
-        paths.for_each(|path| fs::rename(path.with_extension("remote"), &path).unwrap());
-        (!output.status.success()).then(|| String::from_utf8(output.stderr).unwrap())
-    };
-    let assert_refusal = |validator, step, expected| {
-        let error = run_step(validator, step).expect(step);
-        assert!(error.contains::<&str>(expected), "{error}");
-    };
-    assert_eq!(run_step(3, "propose --plan outdated"), None);
-    assert_refusal(1, "approve --plan outdated", "that may be final");
-    assert_eq!(run_step(1, "propose --plan plan"), None);
-    assert_refusal(1, "approve --plan plan", "is empty, restored or damaged");
-    rubicon_deploy::confirm_local_start(deployment).unwrap();
-    for validator in 1..4 {
-        assert_refusal(validator, "apply --plan plan", "it needs 3");
-        assert_eq!(run_step(validator, "approve --plan plan"), None);
-    }
-    for validator in [1, 2, 3, 1] {
-        assert_eq!(run_step(validator, "apply --plan plan"), None);
-    }
-
-    rubicon_deploy::confirm_local_start(deployment).unwrap();
-    supervisor.start_all().unwrap();
-    supervisor.wait_until_ready(TIMEOUT).unwrap();
-    fixture.check_accounts();
-    fixture.check_blocks();
-    fixture.check_new_payment("1006007");
-    assert!(!fixture.is_upgrade_requested());
-}
-
-/// The fixture's last block has debits, and two validators have lost its finalization as in a power loss.
-/// A second recovery has the same parent, which only the first one's start proves, even if only the retired stores are left.
-#[test]
-fn recovery_keeps_a_final_block_that_every_disk_holds_only_as_notarized() {
-    for (recovery_count, loses_new_stores) in [(1, false), (2, false), (2, true)] {
-        let fixture = Fixture::unpack("0.4.0");
-        let directory = fixture.directory().join("chain");
-        for name in ["verifier-0-0", "collator-0", "collator-1"] {
-            fs::remove_dir_all(directory.join(format!("nodes/{name}/data"))).unwrap();
-        }
-        let report = parse_json(&run_command(
-            &directory,
-            "recover inspect --no-archive --json",
-        ));
-        let final_height = &fixture.expected["master_heights"]["verifier-0-0"];
-        let sources = report["sources"].as_array().unwrap();
-        assert!((sources.iter()).all(|source| source["tip"]["height"] != *final_height));
-        assert_eq!(report["branches"][0]["restorable"]["height"], *final_height);
-        for index in 0..recovery_count {
-            if index > 0 && loses_new_stores {
-                let script = "find nodes/[cv]*/data -maxdepth 1 -type f -delete";
-                let status = Command::new("sh")
-                    .args(["-c", script])
-                    .current_dir(&directory)
-                    .status();
-                assert!(status.unwrap().success());
-            }
-            run_command(&directory, "recover resume --no-archive");
-        }
-        let devnet = Devnet::start(fixture.directory(), "");
-        fixture.check_resends();
-        fixture.check_new_payment("1006007");
-        assert!(devnet.stop(Signal::TERM));
-        fixture.check_parquet_export();
     }
 }
 

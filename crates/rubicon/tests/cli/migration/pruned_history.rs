@@ -19,7 +19,7 @@ struct PrunedChain {
 }
 
 impl PrunedChain {
-    /// Runs `script` in the fixture's directory, and starts every process except [`UNPRUNED_NODE`].
+    /// Runs `script` in the fixture's directory, upgrades the chain, and starts every process except [`UNPRUNED_NODE`].
     fn start(script: &str) -> Self {
         let fixture = Fixture::unpack_file("chain-pruned.tar.xz");
         let directory = fixture.directory().join("chain");
@@ -27,9 +27,18 @@ impl PrunedChain {
         let chain = Self { cluster, fixture };
         chain.run_script(script);
         let mut nodes = chain.cluster.supervisor.list_nodes();
+        rubicon_deploy::confirm_start(chain.cluster.supervisor.deployment(), &nodes).unwrap();
+        for step in ["propose", "approve", "apply"] {
+            chain.run_upgrade_step(step);
+        }
         nodes.retain(|node| *node != chain.find_node(UNPRUNED_NODE));
         nodes.iter().rev().for_each(|node| chain.start_node(*node));
         chain
+    }
+
+    fn run_upgrade_step(&self, step: &str) {
+        let arguments = format!("upgrade {step} --deployment chain --plan plan");
+        super::run_command(self.fixture.directory(), &arguments);
     }
 
     fn find_node(&self, name: &str) -> NodeId {
@@ -135,22 +144,8 @@ fn archiver_notices_lost_history_of_version_1() {
 }
 
 #[test]
-fn blocks_of_a_validator_that_starts_late_are_archived_and_refilled() {
+fn blocks_that_only_one_validator_holds_are_archived() {
     let chain = PrunedChain::start("rm -r chain/nodes/indexer-0/data");
-    chain.wait_until_ready("verifier-0-0");
-    // An indexer skips the blocks after 10 s.
-    chain.wait_until_ready("indexer-0");
-    thread::sleep(Duration::from_secs(5));
-    // A writer that has skipped the blocks has let the replicas prune them.
-    assert_eq!(
-        chain.read_metric(ARCHIVER, "rubicon_archiver_master_height"),
-        Some(0.0)
-    );
-    chain.start_node(chain.find_node(UNPRUNED_NODE));
-    chain.wait_for_complete_export();
-    chain.wait_for_index_rebuild();
-
-    chain.restart_node(ARCHIVER, "rm -r chain/archive/*/epoch-1/shard-0/blocks");
     chain.wait_for_complete_export();
 }
 
@@ -166,8 +161,10 @@ fn blocks_that_were_pruned_before_the_migration_are_no_loss_and_can_return() {
     chain.wait_for_checked_gaps();
     assert!(export_rows(chain.fixture.directory(), "", &[]).is_none());
 
-    let script = "cd chain/nodes/verifier-3-0; rm -r data; mv ../../../old data";
-    chain.restart_node(UNPRUNED_NODE, script);
+    chain.cluster.supervisor.stop_all().unwrap();
+    chain.run_script("cd chain/nodes/verifier-3-0; rm -r data; mv ../../../old data");
+    chain.run_upgrade_step("apply");
+    chain.cluster.supervisor.start_all().unwrap();
     chain.wait_for_complete_export();
     chain.wait_for_index_rebuild();
 }

@@ -1,42 +1,42 @@
-//! Recoveries of a chain of 0.3.0 that has not migrated.
+//! Recoveries of a chain that an earlier release created.
+
+use std::fs;
+
+use rustix::process::Signal;
 
 use super::Fixture;
-use crate::common::{create_command, run_command};
+use crate::common::{Devnet, create_command, run_command};
 
 #[test]
-fn recovery_does_not_ignore_an_index_of_0_3_0() {
-    let fixture = Fixture::unpack("0.3.0");
-    let arguments = "recover inspect --deployment chain --no-archive";
-    let output = create_command(fixture.directory(), arguments)
-        .output()
-        .unwrap();
+fn recovery_of_an_unconverted_chain_names_the_upgrade() {
+    let fixture = Fixture::unpack("0.4.0");
+    let arguments = "recover inspect --deployment chain";
+    let output = (create_command(fixture.directory(), arguments).output()).unwrap();
     let error = String::from_utf8_lossy(&output.stderr);
     assert!(
-        !output.status.success() && error.contains("is an index of release 0.3.0"),
+        !output.status.success() && error.contains("`rubicon upgrade`"),
         "{error}"
     );
-    run_command(fixture.directory(), &format!("{arguments} --no-indexer"));
 }
 
-/// Expected failures for the README's known issues.
-mod known_issues {
-    use super::*;
-
-    /// runbooks-1: `recover` refuses such an index, and so cannot list the payments that only it has.
-    #[test]
-    #[should_panic(expected = "is an index of release 0.3.0")]
-    fn index_of_0_3_0_is_a_source_of_a_recovery() {
-        let fixture = Fixture::unpack("0.3.0");
-        let arguments = "recover inspect --deployment chain --no-archive";
-        let output = create_command(fixture.directory(), arguments)
-            .output()
-            .unwrap();
-        drop(fixture);
-        assert!(
-            output.status.success(),
-            "{}",
-            String::from_utf8_lossy(&output.stderr)
-        );
-        assert!(String::from_utf8_lossy(&output.stdout).contains("indexer-0/data"));
+/// The fixture's last block has debits, and two validators have lost its finalization as in a power
+/// loss. The recoveries begin at the upgrade's last block, and then at one that consensus has built.
+#[test]
+fn upgraded_chain_recovers_with_a_block_that_every_disk_held_only_as_notarized() {
+    let fixture = Fixture::unpack("0.4.0");
+    let directory = fixture.directory().join("chain");
+    for name in ["verifier-0-0", "collator-0", "collator-1"] {
+        fs::remove_dir_all(directory.join(format!("nodes/{name}/data"))).unwrap();
     }
+    let deployment = rubicon_deploy::Deployment::open(&directory).unwrap();
+    rubicon_deploy::confirm_local_start(&deployment).unwrap();
+    run_command(&directory, "upgrade");
+    for expected_balance in ["1006007", "1006014"] {
+        run_command(&directory, "recover resume");
+        let devnet = Devnet::start(fixture.directory(), "");
+        fixture.check_resends();
+        fixture.check_new_payment(expected_balance);
+        assert!(devnet.stop(Signal::TERM));
+    }
+    fixture.check_parquet_export();
 }

@@ -43,7 +43,6 @@ fn check_release(release: &str) {
         fixture.check_key_set_and_idempotency_key();
     }
     fixture.check_new_payment("1006007");
-    assert!(!fixture.is_upgrade_requested());
     assert!(devnet.stop(Signal::TERM));
 
     let devnet = Devnet::start(fixture.directory(), "");

@@ -1,23 +1,11 @@
-//! Upgrades of the protocol version while blocks are full and ranges are open.
+//! A change of epochs while blocks are full and ranges are open.
 
 use rubicon_ledger::{CREDIT_WORK, DEBIT_WORK};
 use rubicon_simulation::{
-    ChainParameters, Cluster, Fault, MemberChange::RaiseVersion, Traffic, run_scenario,
+    ChainParameters, Cluster, Fault, MemberChange::KeepMembers, Traffic, run_scenario,
 };
 
-use crate::{
-    DESTINATION, SOURCE, create_tiny_parameters,
-    epochs::{change_epoch, upgrade_stopped_chain},
-    get_header,
-};
-
-fn create_parameters(protocol_version: u32) -> ChainParameters {
-    ChainParameters {
-        protocol_version,
-        accounts_per_shard: 64,
-        ..create_tiny_parameters()
-    }
-}
+use crate::{DESTINATION, SOURCE, create_tiny_parameters, epochs::change_epoch, get_header};
 
 /// Opens a range, offers twice what `max_external_work` admits, and returns once a block is full.
 async fn fill_blocks(cluster: &Cluster) {
@@ -54,19 +42,14 @@ async fn assert_blocks_replan(cluster: &Cluster) {
 }
 
 #[test]
-fn stopped_chain_of_version_2_upgrades_after_full_blocks() {
-    run_scenario(1, create_parameters(2), async |cluster| {
+fn epoch_starts_between_full_blocks() {
+    let parameters = ChainParameters {
+        accounts_per_shard: 64,
+        ..create_tiny_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
         fill_blocks(cluster).await;
-        upgrade_stopped_chain(cluster).await;
-        assert_blocks_replan(cluster).await;
-    });
-}
-
-#[test]
-fn running_chain_of_version_3_upgrades_between_full_blocks() {
-    run_scenario(1, create_parameters(3), async |cluster| {
-        fill_blocks(cluster).await;
-        change_epoch(cluster, &[RaiseVersion]).await;
+        change_epoch(cluster, &[KeepMembers]).await;
         assert_blocks_replan(cluster).await;
     });
 }

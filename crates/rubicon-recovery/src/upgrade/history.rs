@@ -1,0 +1,156 @@
+//! Moves the old blocks that the archiver has not reached into the archive. No replica keeps them.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use rayon::prelude::*;
+use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, is_idle};
+use rubicon_deploy::{Deployment, RoleKind};
+use rubicon_engine::Application;
+use rubicon_master::FinalMasterBlock;
+use rubicon_types::{ApprovedEpochStart, ShardId, encode};
+
+use super::{conversion::Conversion, old_chain::OldChain, old_shard::OldShard};
+use crate::sources::list_local_configs;
+
+/// The master blocks whose shard blocks are in memory at once: one write interval of an archiver.
+const MASTER_BLOCKS_PER_WRITE: usize = 8;
+
+/// The archives that the processes of this machine write. Without an archiver, each indexer has one.
+pub(super) struct LocalArchives<A> {
+    readers: Vec<ArchiveReader<A>>,
+    /// They hold every old block up to this master height.
+    pub min_height: u64,
+    /// One of them holds a block of this master height.
+    pub max_height: u64,
+}
+
+impl<A: Application> LocalArchives<A> {
+    /// Opens them for the chain with the old epoch `starts`.
+    pub async fn open(
+        application: &A,
+        deployment: &Deployment,
+        starts: &[ApprovedEpochStart],
+    ) -> Result<Self> {
+        let genesis = Arc::new(deployment.genesis.clone());
+        let (mut readers, mut heights) = (Vec::new(), Vec::new());
+        for config in list_configs(deployment)? {
+            let archive = Archive::open(&config, genesis.compute_chain_id())?;
+            let reader = ArchiveReader::new(application.clone(), archive, genesis.clone());
+            reader.verifier().add_epoch_starts(starts)?;
+            heights.extend(
+                reader
+                    .read_progress()
+                    .await
+                    .context("cannot read the archive")?,
+            );
+            // The markers no longer show which old blocks an earlier run lacked.
+            heights.extend(reader.verifier().find_upgrade_epoch().map(|_| 0));
+            readers.push(reader);
+        }
+        Ok(Self {
+            readers,
+            min_height: heights.iter().copied().min().unwrap_or(0),
+            max_height: heights.iter().copied().max().unwrap_or(0),
+        })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.readers.is_empty()
+    }
+
+    /// Reads the old blocks that the archives may lack, which puts them in a plan.
+    pub fn read_old_blocks(&self, chain: &OldChain, shards: &[OldShard<'_, A>]) {
+        for master_blocks in self.list_unarchived(chain).chunks(MASTER_BLOCKS_PER_WRITE) {
+            read_shard_blocks(master_blocks, shards);
+        }
+    }
+
+    /// Stores the surviving ones of those blocks in the directory of the restart epoch `epoch`.
+    pub async fn write_old_blocks(
+        &self,
+        epoch: u32,
+        chain: &OldChain,
+        shards: &[OldShard<'_, A>],
+    ) -> Result<()> {
+        for master_blocks in self.list_unarchived(chain).chunks(MASTER_BLOCKS_PER_WRITE) {
+            let shard_blocks = read_shard_blocks(master_blocks, shards);
+            for archive in self.readers.iter().map(ArchiveReader::archive) {
+                for (shard, entries) in &shard_blocks {
+                    archive.import_shard_blocks(epoch, *shard, entries).await?;
+                }
+                archive.import_master_blocks(epoch, master_blocks).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Stores the blocks of `conversion`, and the approved `starts`, which end with its own.
+    pub async fn write_conversion(
+        &self,
+        conversion: &Conversion<A>,
+        starts: &[ApprovedEpochStart],
+    ) -> Result<()> {
+        for reader in &self.readers {
+            reader.verifier().add_epoch_starts(starts)?;
+            for (shard, blocks) in conversion.iter_shard_blocks() {
+                // A block without externals is archived as its record.
+                let entries = (blocks.iter().filter(|block| !is_idle(&block.header)))
+                    .map(|block| (block.header.height, encode(&block.record[..]).into()));
+                (reader.archive())
+                    .import_shard_blocks(
+                        conversion.start.config.epoch,
+                        shard,
+                        &Vec::from_iter(entries),
+                    )
+                    .await?;
+            }
+            (reader.complete_upgrade(&conversion.master_blocks, &conversion.state)).await?;
+        }
+        Ok(())
+    }
+
+    fn list_unarchived(&self, chain: &OldChain) -> Vec<Arc<FinalMasterBlock>> {
+        Vec::from_iter((chain.blocks.range(self.min_height + 1..)).map(|(_, block)| block.clone()))
+    }
+}
+
+fn list_configs(deployment: &Deployment) -> Result<Vec<ArchiveConfig>> {
+    let has_archiver = !deployment.topology.list_archivers().is_empty();
+    let mut archives = Vec::new();
+    for config in list_local_configs(deployment)? {
+        let archive = match config.role {
+            _ if !config.key_file.exists() => None,
+            RoleKind::Archiver => config.archive,
+            RoleKind::Indexer if !has_archiver => (config.archive).or(Some(
+                ArchiveConfig::Directory(config.data_directory.join("archive")),
+            )),
+            _ => None,
+        };
+        archives.extend(archive.filter(|archive| !archives.contains(archive)));
+    }
+    Ok(archives)
+}
+
+/// The heights and encodings of the surviving blocks that `master_blocks` list, unless they are idle.
+fn read_shard_blocks<A: Application>(
+    master_blocks: &[Arc<FinalMasterBlock>],
+    shards: &[OldShard<'_, A>],
+) -> BTreeMap<ShardId, Vec<(u64, Bytes)>> {
+    let read_shard = |(index, shard): (usize, &OldShard<'_, A>)| {
+        let id = ShardId(index as u8);
+        let headers = (master_blocks.iter())
+            .flat_map(|listing| listing.block.get_shard_headers(id))
+            .map(|entry| &entry.header)
+            .filter(|header| !is_idle(header));
+        let entries = headers.filter_map(|header| {
+            Some((
+                header.height,
+                shard.read_block(header)?.encode_for_archive(),
+            ))
+        });
+        (id, entries.collect())
+    };
+    shards.par_iter().enumerate().map(read_shard).collect()
+}

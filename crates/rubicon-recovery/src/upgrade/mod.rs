@@ -1,0 +1,321 @@
+//! Converts a stopped chain of an earlier release. `docs/upgrade.md` is the runbook, and
+//! `journal/version-boundary.md` the design.
+//!
+//! A plan holds the old data that the [`Conversion`] reads. Each later step repeats the conversion,
+//! and requires the plan's epoch start as its result.
+
+mod approval;
+mod conversion;
+mod history;
+mod old_chain;
+mod old_epochs;
+mod old_format;
+mod old_logs;
+mod old_shard;
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::executor::block_on;
+use rubicon_deploy::{Deployment, NodeConfig, files};
+use rubicon_engine::Application;
+use rubicon_master::FinalityVerifier;
+use rubicon_runtime::Runtime;
+use rubicon_store::{FileDisk, Store, StoreConfig};
+use rubicon_types::{ApprovedEpochStart, PROTOCOL_VERSION, ShardSet, StartReason, is_old_version};
+
+pub use self::approval::abandon_upgrade;
+use self::{
+    conversion::{Conversion, restore_shards},
+    history::LocalArchives,
+    old_chain::OldChain,
+    old_logs::OldLogs,
+};
+use crate::{
+    Plan,
+    application::{StoreContent, retire_store},
+    approval::add_applied_starts,
+    plan::{PLAN_FILE, check_known_members, create_store},
+    read_applied_starts,
+    sources::{check_stopped, has_old_store, list_all_retired_directories, list_local_replicas},
+};
+
+/// In a plan directory: a store with the old records and snapshots.
+const OLD_STATE_DIRECTORY: &str = "old_state";
+const ARCHIVE_FAILURE: &str = "cannot complete the archive";
+const SOURCE_ADVICE: &str = "add a copy of another process's data directory with --source";
+
+/// How far the chain in a deployment directory is from the current protocol version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum UpgradeStatus {
+    /// It needs no upgrade.
+    Current,
+    /// It needs one.
+    Old,
+    /// [`upgrade_local_chain`] was interrupted after a quorum had committed.
+    Committed,
+}
+
+/// Reads the status of the chain on this machine.
+pub fn find_upgrade_status(deployment: &Deployment) -> Result<UpgradeStatus> {
+    if !is_old_version(deployment.genesis.config.protocol_version) {
+        return Ok(UpgradeStatus::Current);
+    }
+    if open_committed_plan(deployment)?.is_some() {
+        return Ok(UpgradeStatus::Committed);
+    }
+    match has_upgrade_start(deployment)? && list_old_directories(deployment)?.is_empty() {
+        true => Ok(UpgradeStatus::Current),
+        false => Ok(UpgradeStatus::Old),
+    }
+}
+
+/// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes such an upgrade.
+pub async fn upgrade_local_chain(
+    application: &impl Application,
+    runtime: &Runtime,
+    deployment: &Deployment,
+) -> Result<()> {
+    let directory = get_local_plan_directory(deployment);
+    let plan = match open_committed_plan(deployment)? {
+        Some(plan) => plan,
+        // Without a quorum of commitments, the chain may have run since an earlier plan.
+        None => {
+            let plan =
+                Plan::create_upgrade(application, runtime, deployment, &[], &directory).await?;
+            let keys = plan.read_keys(&[])?;
+            ensure!(
+                keys.len() >= plan.quorum(),
+                "{} holds {} validator keys, and a quorum is {}; use `rubicon upgrade propose`",
+                deployment.directory.display(),
+                keys.len(),
+                plan.quorum()
+            );
+            plan.approve_upgrade(application, &keys).await?;
+            plan.commit_upgrade(&keys)?;
+            plan
+        }
+    };
+    plan.apply_upgrade(application, runtime, &[]).await?;
+    fs::remove_file(directory.join(PLAN_FILE))?;
+    files::remove_directory(&directory)
+}
+
+fn get_local_plan_directory(deployment: &Deployment) -> PathBuf {
+    (deployment.directory).join(format!("upgrade-{PROTOCOL_VERSION}"))
+}
+
+fn open_committed_plan(deployment: &Deployment) -> Result<Option<Plan>> {
+    let directory = get_local_plan_directory(deployment);
+    let open = || Plan::open(deployment, &directory, StartReason::Upgrade);
+    let plan = directory.join(PLAN_FILE).exists().then(open).transpose()?;
+    Ok(plan.filter(|plan| plan.read_approvals().len() >= plan.quorum()))
+}
+
+/// Whether this machine has applied an upgrade, or a process on it has learned of one.
+fn has_upgrade_start(deployment: &Deployment) -> Result<bool> {
+    let mut starts = read_applied_starts(&deployment.directory)?;
+    for config in list_local_replicas(deployment)? {
+        if !starts.iter().any(is_upgrade) {
+            let stored = block_on(rubicon_deploy::read_stored_chain(
+                &config,
+                &deployment.genesis,
+            ))?;
+            starts = stored.map(|(_, starts)| starts).unwrap_or_default();
+        }
+    }
+    Ok(starts.iter().any(is_upgrade))
+}
+
+fn is_upgrade(approved: &ApprovedEpochStart) -> bool {
+    approved.start.reason == StartReason::Upgrade
+}
+
+/// The data directories on this machine that an earlier release has written.
+fn list_old_directories(deployment: &Deployment) -> Result<Vec<PathBuf>> {
+    let configs = list_local_replicas(deployment)?.into_iter();
+    Ok((configs
+        .map(|config| config.data_directory)
+        .filter(|path| has_old_store(path)))
+    .collect())
+}
+
+/// Like [`list_old_directories`], with the retired ones. They may hold blocks that the archive lacks.
+fn list_old_stores(deployment: &Deployment) -> Result<Vec<PathBuf>> {
+    let mut paths = list_old_directories(deployment)?;
+    for config in list_local_replicas(deployment)? {
+        if config.data_directory.is_dir() {
+            let retired = list_all_retired_directories(&config.data_directory)?;
+            paths.extend(retired.into_iter().filter(|path| has_old_store(path)));
+        }
+    }
+    Ok(paths)
+}
+
+impl Plan {
+    /// Writes the plan of an upgrade to `directory`, from the data directories on this machine and `sources`.
+    pub async fn create_upgrade(
+        application: &impl Application,
+        runtime: &Runtime,
+        deployment: &Deployment,
+        sources: &[PathBuf],
+        directory: &Path,
+    ) -> Result<Self> {
+        let genesis = &deployment.genesis;
+        ensure!(
+            find_upgrade_status(deployment)? != UpgradeStatus::Current,
+            "nothing to upgrade: the chain has protocol version {PROTOCOL_VERSION}"
+        );
+        ensure!(
+            !has_upgrade_start(deployment)?,
+            "the chain has been upgraded, but {:?} have not; run `rubicon upgrade apply` with its plan, or move them away so that their processes sync from their peers",
+            list_old_directories(deployment)?
+        );
+        check_stopped(deployment)?;
+        let finality = FinalityVerifier::new(genesis);
+        add_applied_starts(deployment, &finality)?;
+        for path in list_old_directories(deployment)?.iter().chain(sources) {
+            let logs = OldLogs::open(deployment, std::slice::from_ref(path), None)?;
+            (logs
+                .add_epoch_starts(genesis, &finality)
+                .and_then(|()| logs.check_no_fork(&finality)))
+            .with_context(|| format!("in {}", path.display()))?;
+        }
+        let previous = finality.latest_epoch();
+        check_known_members(deployment, previous)?;
+        let archives =
+            LocalArchives::open(application, deployment, &finality.list_epoch_starts()).await?;
+
+        let logs = OldLogs::open(
+            deployment,
+            &[&list_old_stores(deployment)?, sources].concat(),
+            None,
+        )?;
+        let last_block = OldChain::find_last_block(&logs, genesis, &finality)?;
+        let chain = OldChain::read(&logs, genesis, &finality, last_block, archives.min_height)?;
+        ensure!(
+            archives.max_height <= chain.end.height,
+            "the data directories end at master block {}, but the archive reaches block {}; {SOURCE_ADVICE}",
+            chain.end.height,
+            archives.max_height
+        );
+        let shards = restore_shards(
+            application,
+            &logs,
+            genesis.compute_chain_id(),
+            previous,
+            &chain,
+        )?;
+        archives.read_old_blocks(&chain, &shards);
+        let start = Conversion::build(application, previous, &chain, shards)?.start;
+
+        // Without its `plan.json`, the directory is no plan.
+        if directory.join(PLAN_FILE).exists() {
+            let old_plan = Self::open(deployment, directory, StartReason::Upgrade)?;
+            ensure!(
+                old_plan.start == start || old_plan.read_approvals().is_empty(),
+                "validators have committed to the plan in {}; use another directory",
+                directory.display()
+            );
+            fs::remove_file(directory.join(PLAN_FILE))?;
+        }
+        let store_directory = directory.join(OLD_STATE_DIRECTORY);
+        files::remove_directory(&store_directory)?;
+        let budget_bytes = StoreConfig::default().budget_bytes;
+        let store = create_store(
+            runtime,
+            FileDisk::open(&store_directory)?,
+            genesis,
+            budget_bytes,
+        )?;
+        logs.copy_used(&store).await?;
+        store.close().await?;
+        Self::write_start(deployment, directory, start, &finality)
+    }
+
+    /// Completes the archives and replaces the stores on this machine. It can be run again, also to
+    /// archive the old blocks of further `sources`.
+    pub async fn apply_upgrade(
+        &self,
+        application: &impl Application,
+        runtime: &Runtime,
+        sources: &[PathBuf],
+    ) -> Result<()> {
+        let (deployment, starts) = (&self.deployment, self.list_approved_starts()?);
+        check_stopped(deployment)?;
+        let archives = LocalArchives::open(application, deployment, &self.earlier_starts).await?;
+        let sources = [&list_old_stores(deployment)?, sources].concat();
+        let history = (!archives.is_empty()).then_some((&archives, &sources[..]));
+        let (_, conversion) = self.repeat_conversion(application, history).await?;
+        (archives.write_conversion(&conversion, &starts).await).context(ARCHIVE_FAILURE)?;
+        (self.install_stores(runtime, &starts, &conversion.state, &conversion)).await?;
+        // These belong to members that have left.
+        for path in list_old_directories(deployment)? {
+            retire_store(runtime, &FileDisk::open(path)?)?;
+        }
+        Ok(())
+    }
+
+    /// Converts the plan's data, and fails unless that gives its epoch start. With `history`, it also
+    /// writes to those archives the old blocks that they lack, from the plan and from those directories.
+    async fn repeat_conversion<A: Application>(
+        &self,
+        application: &A,
+        history: Option<(&LocalArchives<A>, &[PathBuf])>,
+    ) -> Result<(OldChain, Conversion<A>)> {
+        let (deployment, genesis) = (&self.deployment, &self.deployment.genesis);
+        let (chain_id, finality) = (genesis.compute_chain_id(), FinalityVerifier::new(genesis));
+        finality.add_epoch_starts(&self.earlier_starts)?;
+        let (archives, sources) = history.unzip();
+        let archived_height =
+            archives.map_or(self.start.parent_height, |archives| archives.min_height);
+        let plan_store = self.directory.join(OLD_STATE_DIRECTORY);
+        let describe_failure = || format!("the plan in {} is incomplete", self.directory.display());
+        let last_block = OldChain::find_last_block(
+            &OldLogs::open(deployment, &[], Some(&plan_store))?,
+            genesis,
+            &finality,
+        )
+        .with_context(describe_failure)?;
+        let logs = OldLogs::open(deployment, sources.unwrap_or_default(), Some(&plan_store))?;
+        let chain = OldChain::read(&logs, genesis, &finality, last_block, archived_height)
+            .with_context(describe_failure)?;
+        ensure!(
+            chain.end.block_hash == self.start.parent_hash,
+            "the data in {} ends at master block {}, not at the plan's parent",
+            plan_store.display(),
+            chain.end.height
+        );
+        let shards = restore_shards(application, &logs, chain_id, &self.previous, &chain)
+            .with_context(describe_failure)?;
+        if let Some(archives) = archives {
+            let epoch = finality.latest_restart_epoch().number();
+            (archives.write_old_blocks(epoch, &chain, &shards).await).context(ARCHIVE_FAILURE)?;
+        }
+        let conversion = Conversion::build(application, &self.previous, &chain, shards)?;
+        ensure!(
+            conversion.start == self.start,
+            "converting the data in {} gives the epoch start {}, but the plan has {}; it was altered, or made by another release",
+            plan_store.display(),
+            conversion.start.hash(),
+            self.start.hash()
+        );
+        Ok((chain, conversion))
+    }
+}
+
+impl<A: Application> StoreContent for Conversion<A> {
+    type Application = A;
+
+    async fn write_store(&self, _: &NodeConfig, store: &Store, shards: ShardSet) -> Result<()> {
+        self.write_master_blocks(store);
+        self.write_shards(store, shards).await
+    }
+
+    async fn add_shards(&self, _: &NodeConfig, store: &Store, shards: ShardSet) -> Result<()> {
+        self.write_shards(store, shards).await
+    }
+}

@@ -1,0 +1,261 @@
+//! The verified master chain in the old logs, up to the last block that may be final.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use rubicon_master::{
+    BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterBlock, MasterState,
+    OldChainEnd,
+};
+use rubicon_types::{Genesis, Hash, Header, MemberSet};
+
+use super::{
+    SOURCE_ADVICE,
+    old_epochs::decode_final_block,
+    old_format::{decode_checkpoint, decode_master_record},
+    old_logs::{OldKind, OldLogs},
+};
+
+/// The smallest gap between two blocks that protocol versions 2 to 4 list as an outage.
+const MIN_OUTAGE_MS: u64 = 3_000;
+
+pub(super) struct OldChain {
+    pub end: OldChainEnd,
+    /// The consensus view of the last block; 0 if the latest epoch has no block.
+    pub view: u64,
+    /// The last header of each shard.
+    pub headers: Vec<Header>,
+    /// By height. Those that neither the state nor a message in flight needs may be missing.
+    pub blocks: BTreeMap<u64, Arc<FinalMasterBlock>>,
+}
+
+/// The old block after which the chain is upgraded.
+#[derive(Clone, Copy)]
+pub(super) struct LastBlock {
+    view: u64,
+    height: u64,
+    hash: Hash,
+}
+
+impl OldChain {
+    /// The notarized block of the highest view in the latest epoch of `finality`, or else that epoch's parent.
+    pub fn find_last_block(
+        logs: &OldLogs,
+        genesis: &Genesis,
+        finality: &FinalityVerifier,
+    ) -> Result<LastBlock> {
+        BlockReader::new(logs, genesis, finality).find_last_block()
+    }
+
+    /// Reads what an upgrade after `last` needs, and whichever blocks survive above `archived_height`.
+    pub fn read(
+        logs: &OldLogs,
+        genesis: &Genesis,
+        finality: &FinalityVerifier,
+        last: LastBlock,
+        archived_height: u64,
+    ) -> Result<Self> {
+        let (mut reader, last_height) = (BlockReader::new(logs, genesis, finality), last.height);
+        let (mut height, mut hash, mut blocks) = (last.height, last.hash, BTreeMap::new());
+        let checkpoint = loop {
+            if let Some(state) = reader.find_checkpoint(height, hash) {
+                break state;
+            }
+            let block = (reader.read_block(height, Some(hash))).with_context(|| {
+                format!("master block {height} is in no data directory; {SOURCE_ADVICE}")
+            })?;
+            (height, hash) = (height - 1, block.block.parent_hash);
+            blocks.insert(block.block.height, block);
+        };
+        let mut chain = Self::from_checkpoint(checkpoint, last.view);
+        for block in blocks.values() {
+            chain.follow_block(&block.block)?;
+        }
+        let retained_heights =
+            (chain.headers.iter()).map(|header| header.retain_from_master_height);
+        let first_height = retained_heights.fold(archived_height + 1, u64::min).max(1);
+        let mut expected_hash = Some(hash);
+        while height >= first_height {
+            let block = reader.read_block(height, expected_hash);
+            expected_hash = block.as_ref().map(|block| block.block.parent_hash);
+            height = match block {
+                Some(_) => height - 1,
+                None => reader.find_stored_height(height - 1),
+            };
+            blocks.extend(block.map(|block| (block.block.height, block)));
+        }
+        if let Some(last) = blocks.get(&last_height).map(|last| &last.block) {
+            // Its finalization would be another start of the next epoch.
+            ensure!(
+                last.epoch_end.is_none() || last.epoch < finality.latest_epoch().number(),
+                "master block {last_height} ends its epoch, but no data directory has its finalization; run the earlier release until that change is in force"
+            );
+        }
+        Ok(Self { blocks, ..chain })
+    }
+
+    fn from_checkpoint(state: MasterState, view: u64) -> Self {
+        Self {
+            end: OldChainEnd {
+                height: state.height,
+                block_hash: state.block_hash,
+                time_ms: state.time_ms,
+                resumptions: state.outages.iter_resumptions().collect(),
+                revisions: state.revisions,
+                joined: state.handover.joined.clone(),
+            },
+            view,
+            headers: (state.shards.into_iter().map(|entry| entry.header)).collect(),
+            blocks: BTreeMap::new(),
+        }
+    }
+
+    /// Does what the transitions of the old versions did to the values that an upgrade keeps.
+    fn follow_block(&mut self, block: &MasterBlock) -> Result<()> {
+        let end = &mut self.end;
+        if block.epoch > 0 && block.time_ms.saturating_sub(end.time_ms) >= MIN_OUTAGE_MS {
+            end.resumptions.push((block.height, block.time_ms));
+        }
+        (end.height, end.block_hash, end.time_ms) = (block.height, block.hash(), block.time_ms);
+        if let Some(change) = block.config_change.as_ref().map(|signed| &signed.change) {
+            end.revisions.record_change(block.height, change);
+            // After the upgrade, no shard needs the data of a member that has left.
+            let leaving = MemberSet::default();
+            (end.joined).admit_processes(
+                &leaving,
+                &change.previous,
+                &change.next,
+                &change.processes,
+            )?;
+        }
+        for entry in &block.headers {
+            self.headers[entry.header.shard.index()] = entry.header.clone();
+        }
+        Ok(())
+    }
+}
+
+/// Reads master blocks in descending order.
+struct BlockReader<'a> {
+    logs: &'a OldLogs,
+    genesis: &'a Genesis,
+    finality: &'a FinalityVerifier,
+    /// The blocks read since the last one that is the parent of an epoch, which comes first.
+    descendants: Vec<BlockSummary>,
+}
+
+impl<'a> BlockReader<'a> {
+    fn new(logs: &'a OldLogs, genesis: &'a Genesis, finality: &'a FinalityVerifier) -> Self {
+        Self {
+            logs,
+            genesis,
+            finality,
+            descendants: Vec::new(),
+        }
+    }
+
+    fn find_last_block(&self) -> Result<LastBlock> {
+        let epoch = self.finality.latest_epoch();
+        let Some(proposal) = self.logs.find_last_proposal(self.genesis, epoch) else {
+            return Ok(LastBlock {
+                view: 0,
+                height: epoch.parent_height,
+                hash: epoch.parent_hash,
+            });
+        };
+        let hash = Some(proposal.block_hash);
+        let mut heights = std::iter::successors(Some(u64::MAX), |height| {
+            (*height > 0).then(|| self.find_stored_height(height - 1))
+        });
+        let height = heights.find(|height| {
+            self.find_final_block(*height, hash).is_some()
+                || self
+                    .find_notarized_block(*height, proposal.block_hash)
+                    .is_some()
+        });
+        let height = height.with_context(|| {
+            format!(
+                "the master block of view {} is in no data directory; {SOURCE_ADVICE}",
+                proposal.view
+            )
+        })?;
+        Ok(LastBlock {
+            view: proposal.view,
+            height,
+            hash: proposal.block_hash,
+        })
+    }
+
+    /// The highest height up to `max_height` with a record of a block, or 0.
+    fn find_stored_height(&self, max_height: u64) -> u64 {
+        let kinds = [
+            OldKind::FinalBlock,
+            OldKind::Checkpoint,
+            OldKind::NotarizedBlock,
+        ];
+        let keys = kinds.map(|kind| self.logs.list_master_keys(kind, 0..=max_height).next_back());
+        keys.iter()
+            .flatten()
+            .map(|key| key.height)
+            .max()
+            .unwrap_or(0)
+    }
+
+    /// The state after the block with `hash`.
+    fn find_checkpoint(&self, height: u64, hash: Hash) -> Option<MasterState> {
+        if height == 0 {
+            return Some(MasterState::genesis(self.genesis));
+        }
+        let key = (self
+            .logs
+            .list_master_keys(OldKind::Checkpoint, height..=height))
+        .next()?;
+        self.logs.find_record(key, |payload| {
+            let (_, state) = decode_checkpoint(&payload, &self.genesis.config)?;
+            (state.block_hash == hash).then_some(state)
+        })
+    }
+
+    /// The block with `hash`. Without one, the block at `height` that is final.
+    fn read_block(&mut self, height: u64, hash: Option<Hash>) -> Option<Arc<FinalMasterBlock>> {
+        let is_epoch_parent =
+            (self.finality.iter_epochs()).any(|epoch| Some(epoch.parent_hash) == hash);
+        if is_epoch_parent {
+            self.descendants.clear();
+        }
+        let block = self.find_final_block(height, hash).or_else(|| {
+            let descendants = self.descendants.iter().rev().cloned().collect();
+            Some(FinalMasterBlock {
+                block: self.find_notarized_block(height, hash?)?,
+                proof: FinalityProof::from_epoch_start(descendants),
+            })
+        })?;
+        self.descendants.push(block.block.summarize());
+        Some(Arc::new(block))
+    }
+
+    /// The proof is verified even if `hash` decides, because the archive gets it.
+    fn find_final_block(&self, height: u64, hash: Option<Hash>) -> Option<FinalMasterBlock> {
+        let kinds = [OldKind::FinalBlock, OldKind::Checkpoint].into_iter();
+        let mut keys = kinds.flat_map(|kind| self.logs.list_master_keys(kind, height..=height));
+        keys.find_map(|key| {
+            self.logs.find_record(key, |payload| {
+                decode_final_block(self.genesis, key, &payload).filter(|found| {
+                    found.block.height == height
+                        && hash.is_none_or(|hash| found.block.hash() == hash)
+                        && self.finality.verify_block(found).is_ok()
+                })
+            })
+        })
+    }
+
+    fn find_notarized_block(&self, height: u64, hash: Hash) -> Option<MasterBlock> {
+        let mut keys = (self.logs).list_master_keys(OldKind::NotarizedBlock, height..=height);
+        keys.find_map(|key| {
+            self.logs.find_record(key, |payload| {
+                decode_master_record(&payload)
+                    .filter(|block: &MasterBlock| (block.height, block.hash()) == (height, hash))
+            })
+        })
+    }
+}
