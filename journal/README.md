@@ -101,6 +101,8 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 |---|---|
 | [Actions and postings](actions.md) | One module per action, and one derivation of amounts |
 | [Account extensions](account-extensions.md) | A plain part, tagged extensions and named counters |
+| [Opening accounts](opening-accounts.md) | A Jacobi symbol for new addresses, and their work |
+| [Sender limit](sender-limit.md) | Why one sender can make 277,000 transfers/s |
 | [Account rules](account-rules.md) | Rules against stranded money and free state |
 | [Issuance](issuance.md) | Minting, burning and collecting fees |
 | [Max fee](max-fee.md) | A signed maximum fee, and a reserve for forwarding accounts |

@@ -141,6 +141,7 @@ impl<A: Application> SessionSender<A> {
         let size = Size::measure_external::<A>(engine.executor(), engine.limits(), &external);
         Ok(Candidate {
             emitted_count: engine.executor().declare_external(&external).max_emitted,
+            parallel_work: A::estimate_parallel_work(&external),
             ..Candidate::new(external, summary, size, submission)
         })
     }

@@ -236,6 +236,12 @@ pub trait Application: Clone + Send + Sync + 'static {
         executor.declare_internal(&[]).work
     }
 
+    /// The part of the declared work of `_external` that does not run in its sender's slot, but in parallel
+    /// with it or after it. One sender's externals in a block have `max_account_work` besides that.
+    fn estimate_parallel_work(_external: &ExternalOf<Self>) -> u64 {
+        0
+    }
+
     /// The work of `external` and of the messages that it may emit.
     #[inline]
     fn estimate_total_work(executor: &Self::Executor, external: &ExternalOf<Self>) -> u64 {

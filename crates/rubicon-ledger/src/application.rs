@@ -11,6 +11,10 @@ use crate::{
     executor::exceeds_max_fee, verify_payments, verify_payments_with_library,
 };
 
+/// The part of [`DEBIT_WORK`](crate::DEBIT_WORK) that hashes, sorts and stores the credit. The rest lets
+/// one sender make 277,000 transfers/s by default, with two thirds of `max_external_work`.
+const EMISSION_WORK: u64 = 14;
+
 /// The application that the `rubicon` command runs.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PaymentsApplication;
@@ -179,6 +183,11 @@ impl Application for PaymentsApplication {
     #[inline]
     fn changes_keys(payment: &SignedPayment) -> bool {
         payment.changes_keys()
+    }
+
+    #[inline]
+    fn estimate_parallel_work(payment: &SignedPayment) -> u64 {
+        EMISSION_WORK * payment.recipients().len() as u64
     }
 
     #[inline]

@@ -1,7 +1,6 @@
 //! Finds addresses for which no signature can verify. A client checks them before it signs, and
 //! from protocol version 4 on the chain opens no account for one.
 
-use curve25519_dalek::edwards::CompressedEdwardsY;
 use rubicon_types::{Address, ShardId};
 
 use crate::{Action, fee_pool::is_fee_pool};
@@ -12,7 +11,7 @@ use crate::{Action, fee_pool::is_fee_pool};
 pub struct InvalidPublicKey(pub Address);
 
 pub(crate) fn is_curve_point(address: &Address) -> bool {
-    CompressedEdwardsY(address.0).decompress().is_some()
+    rubicon_crypto::is_curve_point(&address.0)
 }
 
 /// Fails unless `address` is a public key or a fee pool.

@@ -1,7 +1,7 @@
 //! Times `build_block` on synthetic traffic.
 //!
 //! `cargo run --release -p rubicon-ledger --example build_benchmark -- [SUITE...]`, where a suite
-//! is `state`, `blocks`, `pieces`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! is `state`, `blocks`, `pieces`, `openings`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
 //! Set `MIMALLOC_PURGE_DELAY=-1` to keep freed memory, as the servers do.
 
 mod pieces;
@@ -31,6 +31,8 @@ struct Shape {
     transfer_count: usize,
     credit_count: usize,
     hot_credit_count: usize,
+    /// Whether each of the `credit_count` credits opens an account.
+    has_new_recipients: bool,
     /// The Zipf exponents of senders and receivers.
     exponents: (f64, f64),
     execution_rounds: u32,
@@ -44,6 +46,7 @@ const TYPICAL: Shape = Shape {
     transfer_count: 1,
     credit_count: 2_400,
     hot_credit_count: 0,
+    has_new_recipients: false,
     exponents: (0.0, 0.0),
     execution_rounds: 0,
 };
@@ -114,7 +117,12 @@ fn create_inputs(
     height: u64,
 ) -> (BlockInputs<SignedPayment>, InboundQueue) {
     let mut destinations = vec![traffic.addresses[0]; shape.hot_credit_count];
-    destinations.extend((0..shape.credit_count).map(|_| traffic.draw_account(shape.exponents.1)));
+    destinations.extend(
+        (0..shape.credit_count).map(|_| match shape.has_new_recipients {
+            true => traffic.draw_new_account(),
+            false => traffic.draw_account(shape.exponents.1),
+        }),
+    );
     let mut queue = InboundQueue::new();
     queue.insert(height, traffic.create_segment(height, &destinations));
     let inputs = BlockInputs::new(
@@ -177,6 +185,22 @@ fn measure_blocks(shape: Shape, limits: Limits, thread_count: usize) -> Hash {
         get_median(apply_times),
     );
     state.final_header().hash()
+}
+
+/// Blocks of only credits, to existing and to new accounts in turn.
+fn measure_openings() {
+    for (name, has_new_recipients) in
+        [("existing recipients", false), ("new recipients", true)].repeat(3)
+    {
+        let shape = Shape {
+            name,
+            external_count: 0,
+            has_new_recipients,
+            exponents: (0.0, 0.0),
+            ..SCALE
+        };
+        measure_blocks(shape, Limits::default(), 1);
+    }
 }
 
 fn measure_threads() {
@@ -251,7 +275,7 @@ fn main() {
             measure_blocks(shape, Limits::default(), 1);
         }
     };
-    let suites: [(&str, fn()); 8] = [
+    let suites: [(&str, fn()); 9] = [
         ("state", measure_state),
         ("blocks", measure_shapes),
         ("pieces", || {
@@ -259,6 +283,7 @@ fn main() {
                 .into_iter()
                 .for_each(pieces::measure_pieces)
         }),
+        ("openings", measure_openings),
         ("threads", measure_threads),
         ("plain_threads", thread_counts::measure_plain_blocks),
         ("groups", measure_groups),

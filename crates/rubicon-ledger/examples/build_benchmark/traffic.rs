@@ -52,6 +52,13 @@ impl Traffic {
         self.addresses[rank * 1_000_003 % self.addresses.len()]
     }
 
+    /// Draws a local address that has no account, and can be given one.
+    pub fn draw_new_account(&mut self) -> Address {
+        let mut address = Address(self.random.random());
+        address.0[0] -= address.shard(self.shard_count).0;
+        rubicon_ledger::find_public_key(address)
+    }
+
     fn draw_recipient(&mut self) -> Recipient {
         Recipient {
             address: match self.shard_count {

@@ -80,6 +80,8 @@ pub struct Candidate<X> {
     pub summary: ExternalSummary,
     /// What it counts against a block.
     pub size: Size,
+    /// See [`Application::estimate_parallel_work`](rubicon_engine::Application::estimate_parallel_work).
+    pub parallel_work: u64,
     /// The number of messages that it may emit.
     pub emitted_count: u8,
     /// See [`Application::changes_keys`](rubicon_engine::Application::changes_keys).
@@ -112,6 +114,7 @@ impl<X> Candidate<X> {
             external,
             summary,
             size,
+            parallel_work: 0,
             emitted_count: 1,
             changes_keys: false,
             submission,
@@ -122,6 +125,11 @@ impl<X> Candidate<X> {
             batching: Batching::Shared,
             is_gap_wait_over: false,
         }
+    }
+
+    /// The work that runs in its sender's slot, and so counts against that sender's limit.
+    pub(super) fn get_slot_work(&self) -> u64 {
+        self.size.declared_work.saturating_sub(self.parallel_work)
     }
 }
 

@@ -88,6 +88,36 @@ fn payment_to_a_draining_hot_account_does_not_stop_its_shard() {
 }
 
 #[test]
+fn one_sender_is_limited_only_by_the_work_in_its_slot() {
+    // The default allows a hundred times this rate.
+    let mut parameters = ChainParameters::default();
+    parameters.limits.max_account_work /= 100;
+    run_scenario(1, parameters, async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let recipients =
+            Vec::from_iter((0..10).map(|index| cluster.chain.get_address(DESTINATION, index)));
+        let key = &cluster.chain.accounts[SOURCE.index()][2];
+        let create_recipient = |&address| Recipient { address, amount: 1 };
+        let action = Action::Transfers(recipients.iter().map(create_recipient).collect());
+        let submit_payment =
+            |_| cluster.submit_content(&cluster.create_content(key, action.clone()), key);
+        let payments = Vec::from_iter((0..700).map(submit_payment));
+        wait_for_answer(cluster, payments[699], PaymentStatus::Settled, 20_000).await;
+        let blocks = cluster.history.list_blocks(SOURCE);
+        let counts = blocks
+            .iter()
+            .map(|source| source.block.header.external_count);
+        let mut counts = Vec::from_iter(counts.filter(|&count| count > 0));
+        counts.sort_unstable();
+        let transfers_per_s = u64::from(counts[counts.len() / 2]) * 10 * 1000 / TICK_MS;
+        assert!(
+            (2_500..3_000).contains(&transfers_per_s),
+            "{transfers_per_s}"
+        );
+    });
+}
+
+#[test]
 fn removing_a_forwarding_rule_lifts_the_throttle() {
     let parameters = create_slow_account_parameters();
     run_scenario(1, parameters, async |cluster| {

@@ -78,7 +78,7 @@ fn submit_key_change(cluster: &Cluster, seed_byte: u8, lifetime_ms: i64) -> usiz
 fn key_change_overtakes_a_backlog_of_the_leaked_key() {
     let mut parameters = ChainParameters::default();
     // An account then sends 10 payments per block.
-    parameters.limits.max_account_work = 200;
+    parameters.limits.max_account_work = 60;
     run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let create_payment = |sequence| encode_payment(cluster, LEAKED_INDEX, sequence, 1);

@@ -81,7 +81,10 @@ fn lowered_limits_drain_the_ranges_that_are_open() {
 
 #[test]
 fn accepted_payment_above_a_lowered_limit_blocks_no_other() {
-    run_scenario(3, create_tiny_parameters(), async |cluster| {
+    let mut parameters = create_tiny_parameters();
+    // The work of two transfers in their sender's slot.
+    parameters.limits.max_account_work = 12;
+    run_scenario(3, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
         let recipient = cluster.chain.get_address(DESTINATION, 1);
         // One sender's payments are released one per tick, so some wait across the change.

@@ -481,7 +481,7 @@ impl<X> Sender<X> {
     }
 
     fn insert_held(&mut self, index: usize, held: Held<X>, totals: &mut Totals<X>) {
-        self.held_work += held.candidate.size.declared_work;
+        self.held_work += held.candidate.get_slot_work();
         totals.held_bytes += held.candidate.size.bytes;
         if held.reserved_tick.is_some() {
             totals.reserved_size += held.candidate.size;
@@ -494,7 +494,7 @@ impl<X> Sender<X> {
 
     fn remove_held(&mut self, index: usize, totals: &mut Totals<X>) -> Held<X> {
         let held = (self.held.remove(index)).expect("the index names a held external");
-        self.held_work -= held.candidate.size.declared_work;
+        self.held_work -= held.candidate.get_slot_work();
         totals.held_bytes -= held.candidate.size.bytes;
         if held.reserved_tick == Some(totals.tick) {
             totals.reserved_size -= held.candidate.size;
@@ -541,7 +541,7 @@ impl<X> Sender<X> {
         self.next_sequence = self
             .next_sequence
             .max(candidate.summary.sequence.saturating_add(1));
-        self.tick_work += candidate.size.declared_work;
+        self.tick_work += candidate.get_slot_work();
         self.wait = (is_unsecured || candidate.changes_keys).then_some(Wait::PredecessorOutcome);
         (candidate.external, candidate.size)
     }
