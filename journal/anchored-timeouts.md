@@ -15,7 +15,7 @@ After the loss of the leader's region, no shard had a final block for 6.7 s. A l
 Without such a vote, the due time is the longest gap that an honest leader leaves. The leader ignores its own vote: its nullify vote ends everyone's wait, and it may be the fastest validator.
 
 Margins that are too short for a slow cluster would fail a term in every tick, and each new leader's block would reset a plain backoff. So failures add to a score that finalizations only lower.
-It drifts upward once over 40% of the terms fail, which a Byzantine third cannot cause.
+It drifts upward once over 40% of the terms fail, which a Byzantine third cannot cause. When each new leader was paused for 1.2 s in turn, fourfold margins delayed payments to 3.2 s, so a finalization now lowers them to at most twofold.
 
 A new leader used to propose at once, to show that it runs. Its block was mostly empty, and across regions the tick's block then waited for that round of votes. It now does so only if its parent needs a child to become final.
 

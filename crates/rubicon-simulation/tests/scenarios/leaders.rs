@@ -2,6 +2,7 @@
 
 use std::{ops::Range, time::Duration};
 
+use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
 use rubicon_types::{NodeId, TICK_MS};
 
@@ -126,4 +127,68 @@ fn blocks_resume_within_five_seconds_when_a_partition_moves_between_sites() {
         }
         assert!(gaps_ms.iter().all(|&gap_ms| gap_ms <= 5_000), "{gaps_ms:?}");
     });
+}
+
+#[test]
+fn short_repeated_pauses_of_the_leader_delay_no_payment_beyond_3_s() {
+    for pause_ms in [200, 400, 700, 1_200] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let pauses = async {
+                for _ in 0..20_000 / (pause_ms + 170) {
+                    let leader = [cluster.find_leader().unwrap()];
+                    cluster.inject_fault(&leader, Fault::Pause, pause_ms).await;
+                    cluster.sleep_ms(170).await;
+                }
+            };
+            let (times, period_ms) = record_fault(cluster, &[], pauses, 20_000).await;
+            let latency_ms = times
+                .list_payment_latencies(&period_ms)
+                .get_percentile_ms(100);
+            assert!(
+                latency_ms <= 3_000,
+                "{latency_ms} ms with pauses of {pause_ms} ms"
+            );
+        });
+    }
+}
+
+/// The chain has no block yet, two validators and a collator are silent, and the last needed validator
+/// starts 2 s after the others. Each pair of silent validators meets another order of leaders.
+#[test]
+fn bare_quorum_starts_the_master_chain_within_five_seconds() {
+    let parameters = ChainParameters {
+        validator_count: 7,
+        committee_size: 7,
+        ..ChainParameters::default()
+    };
+    let pairs = (0..7).flat_map(|first| (first + 1..7).map(move |second| [first, second]));
+    for pair in pairs {
+        run_scenario(1, parameters.clone(), async |cluster| {
+            cluster.set_filter(|delivery| {
+                (delivery.channel != Channel::Consensus).then_some(delivery.payload)
+            });
+            let (nodes, mut verifiers) = (
+                cluster.chain.list_nodes(),
+                cluster.chain.list_verifiers(SOURCE),
+            );
+            for _ in 0..3 {
+                cluster.sleep_ms(2_000).await;
+                cluster.inject_fault(&nodes, Fault::Kill, 500).await;
+            }
+            let silent = [
+                verifiers[pair[0]],
+                verifiers[pair[1]],
+                cluster.get_owner(SOURCE),
+            ];
+            cluster.start_fault(&silent, Fault::Pause, 20_000);
+            verifiers.retain(|id| !silent.contains(id));
+            cluster.clear_filter();
+            cluster
+                .inject_fault(&verifiers[..1], Fault::Kill, 2_000)
+                .await;
+            let has_block = || cluster.get_master_state().height > 0;
+            (cluster.wait_until("the master chain starts", 5_000, has_block)).await;
+        });
+    }
 }

@@ -27,6 +27,8 @@ const FINALIZATION_SCORE: u64 = 2;
 /// The score that adds the margins once more.
 const SCORE_PER_FACTOR: u64 = 4 * FAILURE_SCORE;
 const MAX_MARGIN_FACTOR: u64 = 4;
+/// While blocks become final, the margins at most double, even if every leader fails in turn.
+const MAX_RUNNING_SCORE: u64 = 2 * SCORE_PER_FACTOR - FAILURE_SCORE - 1;
 
 const RETRY_ROUND_TRIPS: u64 = 2;
 /// The first attempt, counted from 0, at which a nullify vote goes to every validator.
@@ -160,7 +162,8 @@ impl Pacemaker {
         (self.disk).handle_finalization(proposal.map_or(0, |times| now_ms - times.arrived_at_ms));
         (self.finalized_view, self.nullified_term_count) = (view, 0);
         (self.finalized_at_ms, self.progress_at_ms) = (now_ms, now_ms);
-        self.failure_score = self.failure_score.saturating_sub(FINALIZATION_SCORE);
+        self.failure_score =
+            (self.failure_score.saturating_sub(FINALIZATION_SCORE)).min(MAX_RUNNING_SCORE);
         self.proposals = self.proposals.split_off(&(view + 1));
     }
 
