@@ -131,6 +131,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Network](network.md) | The peer transport |
 | [Multicast](multicast.md) | A relay tree or an erasure code |
 | [Relays and sites](relays-and-sites.md) | Groups within sites, even relay load, and fetching from nearby peers |
+| [Sites in a deployment](sites-in-a-deployment.md) | Where labels are stored, and how placement and redraws use them |
 
 ## Testing and reviews
 

@@ -45,7 +45,9 @@ pub(crate) fn split_shards(
             (spec.sum_shard_weights(processes[*index]) + spec.get_shard_weight(shard) as f64)
                 / capacities[*index]
         };
-        let indexes = (0..capacities.len()).rev();
+        let indexes = (0..capacities.len())
+            .rev()
+            .filter(|index| capacities[*index] > 0.0);
         let index =
             indexes.min_by(|left, right| compute_load(left).total_cmp(&compute_load(right)));
         processes[index.expect("a validator has at least one process")].insert(shard);

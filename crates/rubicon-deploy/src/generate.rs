@@ -214,7 +214,7 @@ fn plan_nodes(
         spec,
         layout,
         committees,
-        &hosts.list_verifier_cores(&roles, &placement),
+        &hosts.list_verifier_cores(spec, &roles, &placement),
     );
     let mut allocators: Vec<_> = hosts
         .hosts

@@ -15,6 +15,9 @@ use serde::Deserialize;
 
 use crate::{ChainSpec, RoleKind, archivers::ArchiveLayout, files};
 
+/// With fewer hosts, a validator would lose over a quarter of its capacity.
+const MIN_HOSTS_FOR_DEDICATED_CONSENSUS: usize = 4;
+
 /// The machines of a deployment: a TOML file of `[[host]]` tables.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -265,9 +268,12 @@ impl HostList {
         (!reservations.iter().any(BTreeSet::is_empty)).then_some(reservations)
     }
 
-    /// Each verifier's share of its host's cores, in the order of `nodes`.
+    /// The cores that each verifier has for shards, in the order of `nodes`: its share of its host's.
+    /// A consensus process keeps a one-core host to itself if its validator has enough other hosts,
+    /// since every tick's votes would otherwise wait behind its builds.
     pub(crate) fn list_verifier_cores(
         &self,
+        spec: &ChainSpec,
         nodes: &[(String, Role)],
         placement: &[usize],
     ) -> Vec<f64> {
@@ -278,7 +284,19 @@ impl HostList {
             let sibling_count = host_indexes.clone().filter(|other| *other == index).count();
             self.hosts[index].get_core_count() as f64 / sibling_count as f64
         };
-        host_indexes.clone().map(compute_share).collect()
+        let process_count = usize::from(spec.verifiers_per_validator);
+        let mut cores = Vec::new();
+        for indexes in Vec::from_iter(host_indexes.clone()).chunks(process_count) {
+            let is_dedicated = self.hosts[indexes[0]].cores == Some(NonZeroUsize::MIN)
+                && BTreeSet::from_iter(indexes).len() >= MIN_HOSTS_FOR_DEDICATED_CONSENSUS;
+            cores.push(if is_dedicated {
+                0.0
+            } else {
+                compute_share(indexes[0])
+            });
+            cores.extend(indexes[1..].iter().copied().map(compute_share));
+        }
+        cores
     }
 
     fn can_spread_archivers(&self) -> bool {

@@ -62,6 +62,11 @@ impl Deployment {
     /// Creates the keys and configurations of a new host. Returns the path of its [`JoinRequest`].
     pub fn add_joining_host(&self, spec: &JoinSpec) -> Result<PathBuf> {
         spec.host.check_fields()?;
+        ensure!(
+            spec.host.site.is_some() || self.topology.iter().all(|(_, entry)| entry.site.is_none()),
+            "the chain has the sites {:?}; give the new host's with --site",
+            self.topology.get_site_names()
+        );
         let host_path = self.get_host_path(&spec.host.name);
         ensure!(
             !host_path.exists(),
@@ -147,6 +152,7 @@ impl Deployment {
                     peer_address: host.format_address(ports.peer),
                     admin_address: host.format_address(ports.admin),
                     api_url: ports.format_api_url(host),
+                    site: host.site.clone(),
                 };
                 description.validate()?;
                 processes.push(NewProcess {

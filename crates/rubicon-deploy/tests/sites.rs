@@ -145,3 +145,25 @@ fn invalid_sites_are_named_in_the_error() {
         assert!(error.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn consensus_process_on_a_one_core_host_gets_no_shards_if_its_validator_has_four_hosts() {
+    for (process_count, core_count, expected) in [
+        (4, 1, [0, 4, 4, 4].as_slice()),
+        (3, 1, &[4; 3]),
+        (4, 2, &[3; 4]),
+    ] {
+        let spec = ChainSpec {
+            verifiers_per_validator: process_count,
+            ..ChainSpec::for_test_chain(1, 12, 1)
+        };
+        let hosts =
+            format_hosts("aaaa").replace("site =", &format!("cores = {core_count}\nsite ="));
+        let nodes = generate(&spec, &hosts).unwrap().topology.nodes;
+        let shard_counts = nodes.iter().filter_map(|entry| match entry.role {
+            Role::Verifier { shards, .. } => Some(shards.iter().count()),
+            _ => None,
+        });
+        assert_eq!(Vec::from_iter(shard_counts), expected);
+    }
+}

@@ -165,6 +165,7 @@ async fn access_follows_the_membership_without_a_restart() {
         peer_address: listener.local_addr().unwrap().to_string(),
         admin_address: "127.0.0.1:0".into(),
         api_url: Some("http://127.0.0.1:0".into()),
+        site: None,
     };
     let config = EpochConfig {
         collators: topology.iter().map(|(_, entry)| entry.public_key).collect(),

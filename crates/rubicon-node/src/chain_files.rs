@@ -51,6 +51,7 @@ pub fn check_topology(topology: &Topology, genesis: &Genesis) -> Result<()> {
     for entry in &topology.nodes {
         let name = &entry.name;
         ensure!(names.insert(name), "two processes are named {name}");
+        rubicon_types::check_site_name(entry.get_site_name()).with_context(|| name.clone())?;
         ensure!(
             keys.insert(entry.public_key),
             "{name} has the public_key of another process"

@@ -117,6 +117,7 @@ impl Cluster {
             } else {
                 self.chain.parameters.verifiers_per_validator
             };
+            let member_index = (next.find_collator(member_key)).or(next.find_validator(member_key));
             let member_key = *member_key;
             (0..process_count).map(move |index| {
                 let mut public_key = member_key;
@@ -134,6 +135,8 @@ impl Cluster {
                     peer_address: "simulated:1".into(),
                     admin_address: "simulated:2".into(),
                     api_url: is_collator.then(|| "http://simulated:3".into()),
+                    site: member_index
+                        .and_then(|index| self.chain.parameters.get_site_label(index.into())),
                 }
             })
         };

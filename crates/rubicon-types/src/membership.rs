@@ -1,13 +1,16 @@
 //! Who the members of a chain are, and the processes of those that joined after the genesis.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     BaseConfig, ConfigError, EpochConfig, NodeId, PublicKey, ShardAssignment, ShardSet,
-    ValidatorKeys,
+    ValidatorKeys, check_site_name,
 };
 
 /// The maximum number of [`JoinedProcesses`] at a time. It bounds the size of the master state.
@@ -16,7 +19,7 @@ pub const MAX_JOINED_PROCESSES: usize = 1024;
 const MAX_TEXT_BYTES: usize = 128;
 
 /// One process of a validator or collator that joins a running chain.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MemberProcess {
     /// A unique label, which also names the process's directory.
@@ -33,10 +36,52 @@ pub struct MemberProcess {
     /// The URL of a collator's client API.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub api_url: Option<String>,
+    /// The name of its site.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub site: Option<String>,
+}
+
+/// The optional fields follow one byte with a bit for each. Without a site, that is the encoding of
+/// `Option`, which protocol versions 3 and 4 have stored and signed.
+impl BorshSerialize for MemberProcess {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.api_url.is_some()) | u8::from(self.site.is_some()) << 1;
+        let identity = (&self.name, self.member_key, self.public_key);
+        let addresses = (&self.peer_address, &self.admin_address);
+        borsh::to_writer(&mut *writer, &(identity, addresses, flags))?;
+        (self.api_url.iter().chain(&self.site))
+            .try_for_each(|text| borsh::to_writer(&mut *writer, text))
+    }
+}
+
+impl BorshDeserialize for MemberProcess {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (name, member_key, public_key) = BorshDeserialize::deserialize_reader(reader)?;
+        let (peer_address, admin_address) = BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        if flags > 0b11 {
+            let reason = format!("a process has the flags {flags}; expected 0 to 3");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
+        }
+        let mut read_field = |bit: u8| {
+            (flags & bit != 0)
+                .then(|| String::deserialize_reader(reader))
+                .transpose()
+        };
+        Ok(Self {
+            name,
+            member_key,
+            public_key,
+            peer_address,
+            admin_address,
+            api_url: read_field(0b01)?,
+            site: read_field(0b10)?,
+        })
+    }
 }
 
 impl MemberProcess {
-    /// Checks the form of the name and the addresses.
+    /// Checks the form of the name, the site and the addresses.
     pub fn validate(&self) -> Result<(), ConfigError> {
         let has_port = |address: &str| {
             (address.rsplit_once(':'))
@@ -60,6 +105,7 @@ impl MemberProcess {
         ] {
             check_field(field, address, has_port(address), "a host:port")?;
         }
+        self.site.as_deref().map_or(Ok(()), check_site_name)?;
         self.api_url.as_ref().map_or(Ok(()), |url| {
             let has_scheme = url.starts_with("http://") || url.starts_with("https://");
             check_field("api_url", url, has_scheme, "an http or https URL")

@@ -13,6 +13,7 @@ mod expiry_claims;
 mod interruption;
 mod journal;
 mod json_log;
+mod member_sites;
 mod money_arguments;
 mod output;
 mod parquet_export;

@@ -61,6 +61,12 @@ pub fn describe_chain(genesis: &Genesis, topology: &Topology) -> proto::ChainInf
             .map(|(id, _)| topology.list_indexed_shards(id, genesis.shard_count()).0)
             .filter(|shards| *shards != 0)
             .collect(),
+        member_sites: (topology.list_member_sites(genesis).into_iter())
+            .map(|(key, site)| proto::MemberSite {
+                member_key: key.0.to_vec().into(),
+                site,
+            })
+            .collect(),
         outcome_window_ms: OUTCOME_WINDOW_MS,
         test_topology_json: match genesis.is_test_chain {
             true => serde_json::to_string(topology).expect("a topology has only string keys"),

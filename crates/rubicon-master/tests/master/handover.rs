@@ -53,6 +53,7 @@ fn create_change(
         peer_address: "host:1".into(),
         admin_address: "host:2".into(),
         api_url: next.collators.contains(key).then(|| "http://host:3".into()),
+        site: None,
     };
     let keys = next.validators.iter().chain(&next.collators);
     change.processes = keys

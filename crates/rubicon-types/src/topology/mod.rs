@@ -290,6 +290,16 @@ impl Topology {
         Some(SiteId(index as u16))
     }
 
+    /// The member's key and the site of each collator and verifier of the file that has a label.
+    pub fn list_member_sites(&self, genesis: &Genesis) -> Vec<(PublicKey, String)> {
+        let members = placement::group_file_processes(&self.nodes, &(&genesis.config).into());
+        (members.into_iter())
+            .flat_map(|(key, processes)| {
+                (processes.into_iter()).filter_map(move |(_, entry)| Some((key, entry.site?)))
+            })
+            .collect()
+    }
+
     /// Whether the chain no longer needs `node`, which was one of its processes.
     pub fn is_released(&self, node: NodeId) -> bool {
         let is_previous_released =

@@ -65,7 +65,7 @@ pub(super) fn compute_placements(
     placements
 }
 
-fn group_file_processes(
+pub(super) fn group_file_processes(
     nodes: &[NodeEntry],
     genesis: &MemberSet,
 ) -> BTreeMap<PublicKey, Processes> {
@@ -98,7 +98,7 @@ fn group_joined_processes(membership: &Membership) -> BTreeMap<PublicKey, Proces
             peer_address: process.peer_address.clone(),
             admin_address: process.admin_address.clone(),
             api_url: process.api_url.clone(),
-            site: None,
+            site: process.site.clone(),
         };
         members
             .entry(process.member_key)

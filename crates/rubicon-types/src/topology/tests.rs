@@ -1,5 +1,5 @@
 use super::*;
-use crate::{MemberProcess, ShardAssignment, ValidatorKeys};
+use crate::{MemberProcess, MemberSet, ShardAssignment, ValidatorKeys};
 
 const FIRST: u16 = NodeId::FIRST_JOINED.0;
 
@@ -54,6 +54,7 @@ fn create_process(member_key: u8, key: u8) -> MemberProcess {
         peer_address: "127.0.0.1:1".into(),
         admin_address: "127.0.0.1:2".into(),
         api_url: None,
+        site: None,
     }
 }
 
@@ -183,4 +184,44 @@ fn topology_without_labels_has_one_site_and_stores_none() {
     assert!(!stored.contains("site"), "{stored}");
     let topology: Topology = serde_json::from_str(&stored).unwrap();
     assert_eq!(topology.get_site_names(), [DEFAULT_SITE]);
+}
+
+#[test]
+fn joined_process_has_the_site_that_the_chain_stores() {
+    let (genesis, file) = create_chain();
+    let (mut membership, mut next) = (Membership::new(&genesis.config), genesis.config.clone());
+    next.validators[0] = create_validator(7);
+    let processes = [MemberProcess {
+        site: Some("east".into()),
+        ..create_process(7, 7)
+    }];
+    (membership.joined)
+        .admit_processes(&MemberSet::default(), &genesis.config, &next, &processes)
+        .unwrap();
+    membership.joined = crate::decode(&crate::encode(&membership.joined)).unwrap();
+    membership.next = Some((&next).into());
+    let topology = file.apply_membership(&genesis, &membership);
+    assert_eq!(topology.get_site_names(), [DEFAULT_SITE, "east"]);
+    assert_eq!(topology.get_site(NodeId::FIRST_JOINED), SiteId(1));
+}
+
+#[test]
+fn process_without_a_site_has_the_encoding_of_version_4() {
+    for api_url in [None, Some("http://127.0.0.1:3".to_owned())] {
+        let process = MemberProcess {
+            api_url: api_url.clone(),
+            ..create_process(7, 8)
+        };
+        let fields = (
+            "process-8",
+            [7_u8; 32],
+            [8_u8; 32],
+            "127.0.0.1:1",
+            "127.0.0.1:2",
+        );
+        let bytes = crate::encode(&(fields, api_url));
+        assert_eq!(crate::encode(&process), bytes);
+        assert_eq!(crate::decode::<MemberProcess>(&bytes).unwrap(), process);
+        assert!(crate::decode::<MemberProcess>(&crate::encode(&(fields, 4_u8))).is_err());
+    }
 }

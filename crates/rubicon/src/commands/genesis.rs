@@ -12,6 +12,7 @@ use rubicon_deploy::{
 use rubicon_types::{EpochConfig, VoteScheme};
 
 use crate::{
+    member_sites::MemberSites,
     money_arguments::MoneyArguments,
     spreadsheet::{BALANCES, MissingUnit, read_sheet},
 };
@@ -252,6 +253,16 @@ fn print_summary(deployment: &Deployment) {
     println!("accounts   {account_count}, holding {supply}");
     if let Some(url) = deployment.get_gateway_url() {
         println!("gateway    {url}");
+    }
+    let sites = MemberSites::from_iter(deployment.topology.list_member_sites(genesis));
+    if sites.has_labels() {
+        println!(
+            "sites      {}",
+            deployment.topology.get_site_names().join(", ")
+        );
+    }
+    for line in sites.describe_critical_sites(&(&genesis.config).into()) {
+        println!("           {line}");
     }
 }
 

@@ -34,6 +34,9 @@ pub struct Arguments {
     /// The DNS name or IP address that peers and clients dial [default: the name]
     #[arg(long)]
     address: Option<String>,
+    /// The host's failure domain, such as a data centre. Required if the chain's hosts have sites
+    #[arg(long, value_name = "NAME")]
+    site: Option<String>,
     /// Run one validator, as this many verifier processes
     #[arg(long, value_name = "N", required_unless_present = "collators", value_parser = clap::value_parser!(u8).range(1..=64))]
     verifiers: Option<u8>,
@@ -66,6 +69,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         host: Host {
             name: arguments.name,
             address: arguments.address,
+            site: arguments.site,
             listen_ip: arguments.listen_ip,
             admin_listen_ip: arguments.admin_listen_ip,
             first_port: arguments.first_port,

@@ -10,6 +10,7 @@ use rubicon_master::MasterState;
 use rubicon_types::Hash;
 
 use crate::client_arguments::ApiArguments;
+use crate::member_sites::{CriticalSite, MemberSites};
 use crate::output::{OutputArguments, format_table};
 use crate::{
     commands::{
@@ -34,6 +35,13 @@ pub struct Arguments {
     output: OutputArguments,
 }
 
+#[derive(serde::Serialize)]
+struct StatusReport<'a> {
+    #[serde(flatten)]
+    chain: &'a ChainStatusJson,
+    critical_sites: Vec<CriticalSite>,
+}
+
 /// Prints the status.
 pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     arguments.api.run_command(async |client| {
@@ -55,8 +63,15 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             .map(|key| get_member_name(client.genesis(), &state, key))
             .collect();
         let pending_change = describe_pending_change(&state)?;
-        let printed = arguments.output.print_value(&status, |status| {
-            format_chain(status, &collator_names) + &pending_change
+        let (sites, members) = (MemberSites::from_chain(&client, &state)?, (&*state.config).into());
+        let report = StatusReport {
+            chain: &status,
+            critical_sites: sites.list_critical_sites(&members),
+        };
+        let printed = arguments.output.print_value(&report, |report| {
+            let site_lines = sites.describe_critical_sites(&members).join("\n");
+            let separator = if site_lines.is_empty() { "" } else { "\n\n" };
+            format_chain(report.chain, &collator_names) + separator + &site_lines + &pending_change
         });
         for shard in &status.shards {
             ensure!(

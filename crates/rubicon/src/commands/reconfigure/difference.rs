@@ -99,8 +99,10 @@ fn describe_members(
                 }
                 None => String::new(),
             };
+            let site = process.site.as_ref().map(|site| format!(" in site {site}"));
+            let site = site.unwrap_or_default();
             lines.push(format!(
-                "  {} at {}{detail}",
+                "  {} at {}{site}{detail}",
                 process.name, process.peer_address
             ));
         }

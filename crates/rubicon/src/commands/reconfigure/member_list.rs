@@ -3,7 +3,7 @@
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, Hash, MemberSet, PublicKey, ShardAssignment};
 
-use crate::output::format_table;
+use crate::{member_sites::MemberSites, output::format_table};
 
 /// The name of the collator with `key`, or of that validator's consensus process.
 pub fn get_member_name(genesis: &Genesis, state: &MasterState, key: &PublicKey) -> String {
@@ -16,7 +16,7 @@ pub fn get_member_name(genesis: &Genesis, state: &MasterState, key: &PublicKey) 
 }
 
 /// A table with a row per validator and collator.
-pub fn format_members(genesis: &Genesis, state: &MasterState) -> String {
+pub fn format_members(genesis: &Genesis, state: &MasterState, sites: &MemberSites) -> String {
     let members = MemberSet::from(&*state.config);
     let mut rows = Vec::new();
     let mut add_rows =
@@ -31,10 +31,11 @@ pub fn format_members(genesis: &Genesis, state: &MasterState) -> String {
                     get_member_name(genesis, state, key),
                     Hash(key.0).to_string(),
                     Vec::from_iter(shards).join(","),
+                    sites.get_site(key).to_owned(),
                 ]);
             }
         };
     add_rows("validator", &members.validators, |shard| &shard.committee);
     add_rows("collator", &members.collators, |shard| &shard.collators);
-    format_table(["ROLE", "INDEX", "PROCESS", "KEY", "SHARDS"], rows)
+    format_table(["ROLE", "INDEX", "PROCESS", "KEY", "SHARDS", "SITE"], rows)
 }

@@ -6,6 +6,8 @@ use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{JoinRequest, files};
 use rubicon_types::{BaseConfig, ConfigChange, EpochConfig, Hash, ShardAssignment};
 
+use crate::member_sites::MemberSites;
+
 #[derive(clap::Args, Default, PartialEq)]
 #[command(next_help_heading = "Members")]
 pub struct MemberArguments {
@@ -80,6 +82,25 @@ impl MemberArguments {
             get_assignment(next, *shard)?.collators.clone_from(indexes);
         }
         self.check_collators(change)
+    }
+
+    /// Refuses to leave a shard's collators in one site, unless `--collators` names them or they were before.
+    pub fn check_standby_sites(&self, change: &ConfigChange, sites: &MemberSites) -> Result<()> {
+        let find_only_site = |config: &EpochConfig, shard: usize| {
+            let mut shard_sites = (config.shards[shard].collators.iter())
+                .map(|index| sites.get_site(&config.collators[usize::from(*index)]));
+            (shard_sites.next()).filter(|first| shard_sites.all(|site| site == *first))
+        };
+        for shard in 0..change.next.shards.len() {
+            if let Some(site) = find_only_site(&change.next, shard) {
+                ensure!(
+                    find_only_site(&change.previous, shard).is_some()
+                        || (self.collators.iter()).any(|(assigned, _)| *assigned == shard),
+                    "the owner and the standby of shard {shard} would both be in site {site}; give --collators {shard}=N,N"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Refuses what is probably an omitted `--collators`.

@@ -28,6 +28,7 @@ use self::{
 };
 use crate::{
     client_arguments::{ApiArguments, ChainArguments},
+    member_sites::MemberSites,
     money_arguments::MoneyArguments,
 };
 
@@ -102,6 +103,9 @@ enum Step {
         /// The id of the current epoch, which `rubicon status` prints
         #[arg(long, value_name = "HEX")]
         epoch_id: Hash,
+        /// Each validator's site, in their order, if they are in several. `rubicon reconfigure members` lists them
+        #[arg(long, value_name = "SITE,...", value_delimiter = ',')]
+        sites: Vec<String>,
     },
     /// Print a change's difference and approvals. Needs no network.
     Show {
@@ -149,7 +153,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         let client = client.pin_chain(&deployment.genesis.compute_chain_id())?;
         let members = MemberSet::from(&*client.get_state().await?.config);
         keys.retain(|key| members.validators.contains(&key.public_key()));
-        let mut contents = propose_change(&client, &arguments.values, &keys).await?;
+        let sites = deployment.topology.list_member_sites(&deployment.genesis);
+        let sites = Some(MemberSites::from_iter(sites));
+        let mut contents = propose_change(&client, &arguments.values, &keys, sites).await?;
         keys.iter()
             .try_for_each(|key| contents.sign_with_key(key))?;
         print_change(&contents)?;
@@ -161,7 +167,8 @@ fn run_step(step: Step) -> Result<()> {
     match step {
         Step::Members { api } => api.run_command(async |client| {
             let state = client.get_state().await?;
-            println!("{}", format_members(client.genesis(), &state));
+            let sites = MemberSites::from_chain(&client, &state)?;
+            println!("{}", format_members(client.genesis(), &state, &sites));
             Ok(())
         }),
         Step::Propose {
@@ -169,10 +176,14 @@ fn run_step(step: Step) -> Result<()> {
             output,
             api,
         } => api.run_command(async |client| {
-            write_change(&output, &propose_change(&client, &values, &[]).await?)
+            write_change(&output, &propose_change(&client, &values, &[], None).await?)
         }),
-        Step::Seed { key, epoch_id } => {
-            let share = SeedShare::new(&read_key_file(&key)?, &epoch_id);
+        Step::Seed {
+            key,
+            epoch_id,
+            sites,
+        } => {
+            let share = SeedShare::new(&read_key_file(&key)?, &epoch_id, &sites);
             println!("{}", serde_json::to_string_pretty(&share)?);
             Ok(())
         }
@@ -199,11 +210,13 @@ fn parse_limit(text: &str) -> Result<(String, u64)> {
     Ok((name.into(), value.parse()?))
 }
 
-/// `keys` are the validator keys that can contribute to a redraw.
+/// `keys` are the validator keys that can contribute to a redraw. `genesis_sites` are the sites of the
+/// genesis's members from a trusted topology; otherwise the server reports them.
 async fn propose_change(
     client: &Client,
     values: &ValueArguments,
     keys: &[SecretKey],
+    genesis_sites: Option<MemberSites>,
 ) -> Result<ChangeFile> {
     ensure!(
         *values != ValueArguments::default(),
@@ -232,14 +245,30 @@ async fn propose_change(
     );
     apply_values(&mut change, values, client.genesis())?;
     values.members.apply_flags(&mut change, client.chain_id())?;
-    let mut seed_shares = Vec::new();
+    let mut sites = genesis_sites.map_or_else(|| MemberSites::from_chain(client, &state), Ok)?;
+    sites.add_processes(state.handover.joined.iter().map(|(_, process)| process));
+    sites.add_processes(&change.processes);
+    let mut seed_shares = Vec::<SeedShare>::new();
     if values.redraw_committees {
         seed_shares = (values
             .seed_share_files
             .iter()
             .map(|path| files::read_json(path)))
         .collect::<Result<_>>()?;
-        seed_shares.extend(keys.iter().map(|key| SeedShare::new(key, &change.epoch_id)));
+        let sites = sites.list_validator_sites(&MemberSet::from(&change.previous).validators);
+        for (share, path) in seed_shares.iter().zip(&values.seed_share_files) {
+            ensure!(
+                share.validator_sites == sites,
+                "{} was made with --sites {:?}; expected {:?}",
+                path.display(),
+                share.validator_sites.join(","),
+                sites.join(",")
+            );
+        }
+        seed_shares.extend(
+            keys.iter()
+                .map(|key| SeedShare::new(key, &change.epoch_id, &sites)),
+        );
         apply_redraw(&mut change, &seed_shares)?;
     }
     if change.create_epoch_config(&change.previous) != change.previous {
@@ -249,6 +278,12 @@ async fn propose_change(
     }
     validate_change(&change)?;
     state.check_change(&change)?;
+    values.members.check_standby_sites(&change, &sites)?;
+    if change.next.epoch != change.previous.epoch {
+        for line in sites.describe_critical_sites(&(&change.next).into()) {
+            println!("after this change, {line}");
+        }
+    }
     let starts = client.verifier().finality().list_epoch_starts().into_iter();
     Ok(ChangeFile {
         change,

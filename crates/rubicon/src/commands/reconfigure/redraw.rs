@@ -12,14 +12,27 @@ pub struct SeedShare {
     signing_key: PublicKey,
     #[serde(with = "hex")]
     signature: rubicon_master::SeedShare,
+    /// The site of each validator, if they are in several. The signature covers them, so that
+    /// nobody can choose them once the seed is known.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub validator_sites: Vec<String>,
 }
 
 impl SeedShare {
-    pub fn new(key: &SecretKey, epoch_id: &Hash) -> Self {
+    pub fn new(key: &SecretKey, epoch_id: &Hash, validator_sites: &[String]) -> Self {
         Self {
             signing_key: key.public_key(),
-            signature: create_seed_share(key, epoch_id),
+            signature: create_seed_share(key, &derive_redraw_id(epoch_id, validator_sites)),
+            validator_sites: validator_sites.to_vec(),
         }
+    }
+}
+
+/// What each validator signs.
+fn derive_redraw_id(epoch_id: &Hash, validator_sites: &[String]) -> Hash {
+    match validator_sites {
+        [] => *epoch_id,
+        sites => Hash::of_value("rubicon/redraw-sites", &(epoch_id, sites)),
     }
 }
 
@@ -46,8 +59,13 @@ pub fn apply_redraw(change: &mut ConfigChange, shares: &[SeedShare]) -> Result<(
                 .signature,
         );
     }
-    let sites = vec![(); signatures.len()];
-    let committees = redraw_committees(previous, &change.epoch_id, &signatures, &sites)?;
+    // A share that names other sites than the first has no valid signature.
+    let mut sites = shares[0].validator_sites.clone();
+    let redraw_id = derive_redraw_id(&change.epoch_id, &sites);
+    if sites.is_empty() {
+        sites.resize(signatures.len(), String::new());
+    }
+    let committees = redraw_committees(previous, &redraw_id, &signatures, &sites)?;
     for (shard, committee) in change.next.shards.iter_mut().zip(committees) {
         shard.committee = committee;
     }

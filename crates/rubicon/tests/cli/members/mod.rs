@@ -1,6 +1,7 @@
 //! Members join and leave a running devnet, while a client keeps paying.
 
 mod lost_logs;
+mod sites;
 
 use std::{
     fs,

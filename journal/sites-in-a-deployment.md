@@ -1,0 +1,30 @@
+# Sites in a deployment
+
+## Problem
+
+When one of five regions was cut off, every shard stopped for 5 to 11 s. Nothing kept a shard's two collators, or a third of a committee, out of one region, and no command said
+whether a chain would survive such a loss.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Where the labels are | In `topology.json`, and in the master state only for processes that join | In the epoch's configuration: an existing chain could get labels only by a vote, and validity would seem to depend on them |
+| How a joined process's site is encoded | As a second bit in the byte that said whether an API URL follows | A new field, which needs a frozen copy of every type that holds a process, for versions 3 and 4 |
+| Hosts with and without a label in one list | An error | A default site: a forgotten label would look like another failure domain |
+| Validators over unequal sites | Evenly, as far as each site has hosts | By cores, which gives a large site a third of the votes |
+| Committees | The earlier draw, passing over a validator whose site already has as many members as the committee can lose | Drawing again until one fits, which rarely happens for small committees and has no bound |
+| A change that makes a site critical | Printed | Refused: after the permanent loss of one of four sites, every possible change does |
+
+**The labels of a redraw are signed.** The first design had the proposer list the validators' sites in the change. A proposer knows the seed by then, and could label the honest
+validators so that the draw passes over them. Each seed share now covers the list.
+
+## One-core machines
+
+The model of the finality path attributes 40 ms to keeping shards off a one-core consensus process. That was not measured here. It costs a validator one of its hosts, so
+it applies only with four or more. A shard that the validator gains later still goes to the process at its number modulo the process count: changing that rule would move the
+shards of existing chains between processes, on all validators at once.
+
+## Open
+
+All standbys of one site's shards are in one other site, whose uplink then carries twice its share of batches. Each collator still stands by only once.
