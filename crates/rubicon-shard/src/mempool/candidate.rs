@@ -57,7 +57,7 @@ impl Batching {
     pub(super) fn from_bad_share(bad_share: f32) -> Self {
         match bad_share {
             ..0.0004 => Self::Shared,
-            ..0.3 => Self::Screened,
+            ..0.1 => Self::Screened,
             _ => Self::Single,
         }
     }
@@ -66,7 +66,7 @@ impl Batching {
     pub(super) fn get_cost(self) -> u64 {
         match self {
             Self::Shared => 1,
-            Self::Screened => 2,
+            Self::Screened => 3,
             Self::Single => 4,
         }
     }
