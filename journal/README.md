@@ -123,6 +123,8 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [AVX2 signatures](avx2-signatures.md) | The first kernel; replaced by the signature kernel |
 | [Signature batches](signature-batches.md) | The size and timing of signature checks |
 | [Key cache](key-cache.md) | Cached square roots, and three searches removed |
+| [Signature windows](signature-windows.md) | Wide windows, 64-bit weights, hints, and cold keys |
+| [Signature jobs](signature-jobs.md) | Job sizes, forging owners, and forgeries from clients |
 | [CPU per payment](cpu-per-payment.md) | Profiles of validators and collators, and what each change gained |
 | [Submission path](submission-path.md) | The cost of submissions and reads |
 | [Gateway forwarding](gateway-forwarding.md) | How the gateway forwards payments and reads |

@@ -91,9 +91,9 @@ fn check_input(mut input: &[u8]) {
     );
     for kernel in kernels {
         assert_eq!(kernel.hash_messages(&[], &messages), hashes);
-        // Errors that cancel in a group are missed with a probability of 2^-15.
+        // Errors that cancel in a group give a wrong result with a probability of up to 2^-11.
         assert!(
-            (0..4).any(|_| kernel.find_forgeries(&[0], &all_items) == invalid),
+            (0..6).any(|_| kernel.find_forgeries(&[0], &all_items) == invalid),
             "{} does not find the forgeries {invalid:?}",
             kernel.name()
         );

@@ -1,7 +1,8 @@
 //! Finds the invalid signatures of a batch.
 //!
-//! Each lane evaluates the batch equation of one small group, by Straus's method. The members of the
-//! groups that fail are then evaluated alone.
+//! Each lane evaluates the batch equation of one small group, by Straus's method. If it fails, a second
+//! evaluation multiplies the weight of member `j` by `j + 1`. With one invalid member, that sum is `j + 1`
+//! times the first (Law and Matt, 2007). Otherwise each member is evaluated alone.
 
 use rand::RngExt;
 
@@ -14,11 +15,11 @@ use crate::{
     scalar::{ProductSum, Scalar, add_multiple},
     sha512::ChallengeHasher,
     simd::{Arithmetic, MAX_LANE_COUNT, Vector},
-    storage::{StoredAddend, StoredPoint, load_addend, load_points, store_points},
+    storage::{StoredAddend, StoredPoint, load_addend, load_points, split_lanes, store_points},
 };
 
 /// The cheapest for 1% to 3% of invalid signatures.
-const GROUP_LENGTH: usize = 8;
+const GROUP_LENGTH: usize = 10;
 const WINDOW_BITS: u32 = 4;
 /// A window holds its digit plus this, so digits range from -7 to 8.
 const BIAS: u64 = 7;
@@ -67,40 +68,85 @@ pub(crate) fn find_forgeries<F: Field<Vector: Vector>>(
             .into_iter()
             .take(items.len())
     }));
-    let list_terms = |group: &[usize]| {
-        let (mut terms, mut response_sum) =
-            (vec![Term::new(0, Scalar::default())], ProductSum::default());
-        for &index in group {
-            let weight = rand::rng().random_range(1..=MAX_WEIGHT);
+    let weights = Vec::from_iter(
+        items
+            .iter()
+            .map(|_| rand::rng().random_range(1..=MAX_WEIGHT)),
+    );
+    // The weight of member `j` is multiplied by `1 + j * factor_step`.
+    let list_terms = |group: &[usize], factor_step: u64| {
+        let mut terms = vec![Term::new(0, Scalar::default())];
+        let mut response_sum = ProductSum::default();
+        for (member, &index) in (0..).zip(group) {
+            let weight = weights[index] * (1 + member * factor_step);
             response_sum.add_product(responses[index].unwrap_or_default(), weight);
-            terms.push(Term::new(
-                2 * index,
-                Scalar::multiply_digest(&challenges[index], weight, 0),
-            ));
+            let key_scalar = Scalar::multiply_digest(&challenges[index], weight, 0);
+            terms.push(Term::new(2 * index, key_scalar));
             terms.push(Term::new(2 * index + 1, Scalar([weight, 0, 0, 0])));
         }
         terms[0] = Term::new(points.len() - 1, response_sum.to_scalar(0).negate());
         terms
     };
-    let (mut suspects, malformed): (Vec<_>, Vec<_>) =
-        (0..items.len()).partition(|&index| responses[index].is_some());
-    for group_length in [GROUP_LENGTH, 1] {
-        let mut members = Vec::new();
-        for vector in suspects.chunks(group_length * lane_count) {
-            let lanes = Vec::from_iter(vector.chunks(group_length).map(list_terms));
-            let valid_lanes = F::Vector::call_outlined(
-                #[inline(always)]
-                || sum_lanes::<F>(&lanes, &points).find_small_order_lanes(),
-            );
-            for (lane, group) in vector.chunks(group_length).enumerate() {
-                members.extend(group.iter().filter(|_| valid_lanes >> lane & 1 == 0));
+    let sum_groups = |groups: &[&[usize]], factor_step| {
+        let lanes = Vec::from_iter(groups.iter().map(|group| list_terms(group, factor_step)));
+        F::Vector::call_outlined(
+            #[inline(always)]
+            || {
+                let sums = sum_lanes::<F>(&lanes, &points);
+                (split_lanes(&sums), sums.find_small_order_lanes())
+            },
+        )
+    };
+    let find_failed_groups = |indexes: &[usize], group_length| {
+        let (mut failed_groups, mut failed_sums) = (Vec::new(), Vec::new());
+        for groups in Vec::from_iter(indexes.chunks(group_length)).chunks(lane_count) {
+            let (sums, valid_lanes) = sum_groups(groups, 0);
+            for lane in (0..groups.len()).filter(|lane| valid_lanes >> lane & 1 == 0) {
+                failed_groups.push(groups[lane].to_vec());
+                failed_sums.push(sums[lane]);
             }
         }
-        suspects = members;
+        (failed_groups, failed_sums)
+    };
+    let (candidates, mut forgeries): (Vec<_>, Vec<_>) =
+        (0..items.len()).partition(|&index| responses[index].is_some());
+    let (groups, sums) = find_failed_groups(&candidates, GROUP_LENGTH);
+    let mut suspects = Vec::new();
+    for (groups, sums) in groups.chunks(lane_count).zip(sums.chunks(lane_count)) {
+        let (weighted_sums, _) = sum_groups(&Vec::from_iter(groups.iter().map(Vec::as_slice)), 1);
+        for (group, member) in groups.iter().zip(find_members::<F>(sums, &weighted_sums)) {
+            match member.and_then(|member| group.get(member)) {
+                Some(index) => forgeries.push(*index),
+                None => suspects.extend(group),
+            }
+        }
     }
-    suspects.extend(malformed);
-    suspects.sort_unstable();
-    suspects
+    forgeries.extend(find_failed_groups(&suspects, 1).0.concat());
+    forgeries.sort_unstable();
+    forgeries
+}
+
+/// Returns for each lane the `j` for which its weighted sum is `j + 1` times its sum.
+fn find_members<F: Field<Vector: Vector>>(
+    sums: &[StoredPoint],
+    weighted_sums: &[StoredPoint],
+) -> [Option<usize>; MAX_LANE_COUNT] {
+    F::Vector::call_outlined(
+        #[inline(always)]
+        || {
+            let sums = load_points::<F>(|lane| &sums[lane.min(sums.len() - 1)]);
+            let mut remainder = load_points::<F>(|lane| &weighted_sums[lane]);
+            let mut members = [None; MAX_LANE_COUNT];
+            for member in 0..GROUP_LENGTH {
+                remainder = remainder.add_or_subtract(&sums, F::Vector::ALL_LANES);
+                let lanes = remainder.find_small_order_lanes();
+                for lane in (0..MAX_LANE_COUNT).filter(|lane| lanes >> lane & 1 == 1) {
+                    members[lane] = Some(member);
+                }
+            }
+            members
+        },
+    )
 }
 
 /// Returns the sum of each lane's terms. No lane has more terms than the first.

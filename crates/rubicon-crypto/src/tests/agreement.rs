@@ -57,9 +57,9 @@ pub(super) fn assert_verdict(items: &[BatchItem<'_>], expected: bool) {
     // The first use of a cache fills it, and the small one then has mostly other keys' roots.
     for kernel in list_kernels() {
         let [small, large] = [3, 4096].map(RootCache::new);
-        // Errors that cancel in a group are missed with a probability of 2^-15.
+        // Errors that cancel in a group give a wrong result with a probability of up to 2^-11.
         let is_exact = |_| kernel.find_forgeries(PREFIX, items) == forgeries;
-        assert!((0..3).any(is_exact), "{} on {forgeries:?}", kernel.name());
+        assert!((0..4).any(is_exact), "{} on {forgeries:?}", kernel.name());
         let hints = kernel.compute_hints(items);
         let caches = [None, Some(&small), Some(&small), Some(&large), Some(&large)];
         for (index, cache) in caches.into_iter().enumerate() {

@@ -15,8 +15,8 @@ use crate::batch::Batch;
 
 /// After the tick, jobs of this many externals spread the work over all threads.
 pub(super) const MIN_JOB_LENGTH: usize = 1024;
-/// A job takes batches until it has this many externals. More would gain under 3%.
-pub(super) const MAX_JOB_LENGTH: usize = 8192;
+/// A job takes batches until it has this many externals. More would gain nothing.
+pub(super) const MAX_JOB_LENGTH: usize = 16_384;
 /// With AVX-512, a job then runs for about a tenth of the slack, and with AVX2 for a third.
 const EXTERNALS_PER_SLACK_MS: usize = 80;
 /// A batch waits for others for at most its slack divided by this.

@@ -115,7 +115,7 @@ fn batch_is_taken_by_one_job_and_a_freed_one_by_none() {
 #[test]
 fn early_batches_wait_for_a_large_job_but_only_for_a_part_of_their_slack() {
     let mut schedule = TestSchedule::new(4);
-    let _batches = push_batches(&mut schedule, 320, 17);
+    let _batches = push_batches(&mut schedule, 320, 33);
     assert_eq!(start_jobs(&mut schedule, START_MS), [MAX_JOB_LENGTH]);
     schedule.finish_job();
     assert_eq!(
