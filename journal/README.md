@@ -58,6 +58,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |
 | [Version boundary](version-boundary.md) | Converting any earlier chain to version 5, so that no live process reads an old block |
+| [Legacy readers](legacy-readers.md) | Why the old formats are frozen copies, and which live types still hold them |
 | [Ownership under faults](ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers |
 | [Clock synchronization](clock-synchronization.md) | Not starting chain time from a clock that the host knows to be unsynchronized |
 | [Chain clock](chain-clock.md) | Chain time that ignores steps of the wall clock |

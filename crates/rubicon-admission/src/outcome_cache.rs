@@ -30,7 +30,7 @@ impl ProvableBlock {
             .map(|index| block.get_outcome_leaf(index))
             .collect();
         Self {
-            tree: build_outcome_tree(block.header.epoch, leaves.iter().copied()),
+            tree: build_outcome_tree(leaves.iter().copied()),
             evidence,
             leaves,
         }

@@ -6,16 +6,16 @@
 use std::sync::Arc;
 
 use rubicon_engine::Application;
-use rubicon_master::{BlockSummary, MasterState};
+use rubicon_master::BlockSummary;
 use rubicon_types::{Epoch, Hash, StartReason};
 
 use crate::{
-    Archive, ArchiveError, ArchiveReader, Result,
+    Archive, ArchiveError, ArchiveReader, Result, StateSummary,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
     reader::format_epoch_start_name,
-    stream::{Stream, StreamObject, format_epoch_directory, parse_epoch_directory},
+    stream::{Stream, format_epoch_directory, parse_epoch_directory},
 };
 
 fn format_directory(epoch: u32) -> String {
@@ -27,7 +27,7 @@ pub(crate) trait RecoveredChain {
     /// The summary with `hash` at `height`, unless it is unobtainable.
     async fn fetch_summary(&self, height: u64, hash: Hash) -> Result<Option<BlockSummary>>;
     /// A state after the recovery, unless it is unobtainable.
-    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>>;
+    async fn fetch_state(&self) -> Result<Option<Arc<StateSummary>>>;
 }
 
 /// The recovered chain as far as the directories from `epoch` on show it.
@@ -41,7 +41,7 @@ impl<A: Application> RecoveredChain for ArchivedChain<'_, A> {
         Ok(None)
     }
 
-    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>> {
+    async fn fetch_state(&self) -> Result<Option<Arc<StateSummary>>> {
         let directories = self
             .reader
             .list_directories(|other| other >= self.epoch)
@@ -96,6 +96,12 @@ impl<A: Application> ArchiveReader<A> {
             }
         }
         Ok(())
+    }
+
+    /// The state at the end of the newest object that has one, and starts at or below `height`. It is
+    /// of any protocol version, and not verified.
+    pub async fn read_state_summary(&self, height: u64) -> Result<Option<Arc<StateSummary>>> {
+        read_nearest_state(&self.list_directories(|_| true).await?, height).await
     }
 
     /// The height from which the master blocks in the directory of `epoch` are abandoned.
@@ -222,7 +228,7 @@ impl Archive {
 pub(crate) async fn read_nearest_state(
     directories: &[(Stream, u64)],
     height: u64,
-) -> Result<Option<Arc<MasterState>>> {
+) -> Result<Option<Arc<StateSummary>>> {
     for (stream, directory_height) in directories {
         for name in stream
             .list_names(*directory_height)
@@ -233,8 +239,7 @@ pub(crate) async fn read_nearest_state(
             if name.first_height <= height
                 && let Some(object) =
                     ignore_invalid(stream.read_object::<MasterObject>(&name).await)?
-                && let Some(state) =
-                    (object.list_heights().pop()).and_then(|last| object.get_state(last))
+                && let Some(state) = object.summarize_last_state()
             {
                 return Ok(Some(state));
             }

@@ -7,11 +7,10 @@ use std::{
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use rubicon_master::MasterState;
 use rubicon_types::{ApprovedEpochStart, EpochStart, StartReason};
 
 use crate::{
-    Archive, ArchiveError, Result,
+    Archive, ArchiveError, Result, StateSummary,
     abandoned::read_nearest_state,
     error::ignore_invalid,
     master_blocks::{MASTER_STREAM, MasterObject},
@@ -113,7 +112,7 @@ impl Archive {
         let Some((epoch, tip)) = self.read_newest_state().await? else {
             return Ok(());
         };
-        if tip.config.epoch >= start.config.epoch {
+        if tip.epoch >= start.config.epoch {
             return Ok(());
         }
         let reader = StreamReader::new(
@@ -131,12 +130,12 @@ impl Archive {
             "the backup's epoch {} starts after master block {}, but the archive ends in epoch {} \
              at {} and this machine has not applied that start, so nothing was restored. \
              If the chain has not taken it, use a backup from before it. Otherwise restore this backup first, into an empty archive",
-            start.config.epoch, start.parent_height, tip.config.epoch, tip.height
+            start.config.epoch, start.parent_height, tip.epoch, tip.height
         )))
     }
 
     /// The newest stored master state, and the epoch of its directory.
-    async fn read_newest_state(&self) -> Result<Option<(u32, Arc<MasterState>)>> {
+    async fn read_newest_state(&self) -> Result<Option<(u32, Arc<StateSummary>)>> {
         let names = self.list_directories("").await?;
         let epochs =
             BTreeSet::from_iter(names.iter().filter_map(|name| parse_epoch_directory(name)));

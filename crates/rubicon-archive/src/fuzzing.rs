@@ -27,8 +27,10 @@ pub fn encode_master_object(
 
 /// Returns the last blocks of an object or of its uncompressed content, which has no checksum.
 pub fn decode_master_object(bytes: &[u8]) -> Vec<ArchivedMasterBlock> {
-    let stored = decode_object(bytes).or_else(|_| decode(bytes));
-    let object = MasterObject::unpack_entries(stored.unwrap_or_default());
+    let Ok(stored) = decode_object(bytes).or_else(|_| decode(bytes)) else {
+        return Vec::new();
+    };
+    let object = MasterObject::unpack_entries(stored);
     let heights = object.list_heights().into_iter().rev().take(16);
     heights
         .filter_map(|height| object.get_block(height))

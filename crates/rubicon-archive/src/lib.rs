@@ -15,7 +15,7 @@ mod error;
 #[doc(hidden)]
 pub mod fuzzing;
 mod history;
-mod import;
+mod legacy;
 mod master_blocks;
 mod object;
 mod progress;
@@ -38,7 +38,8 @@ pub use backup::RestoreReport;
 pub use config::{ArchiveConfig, S3Config};
 pub use error::{ArchiveError, Result};
 pub use history::{History, OtherRecovery};
-pub use master_blocks::ArchivedMasterBlock;
+pub use legacy::OldMasterBlock;
+pub use master_blocks::{ArchivedMasterBlock, StateSummary};
 pub use reader::ArchiveReader;
 pub use rubicon_consensus::Witness;
 pub use shard_blocks::{derive_idle_block, is_idle};

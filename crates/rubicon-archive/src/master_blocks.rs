@@ -4,17 +4,18 @@
 //! own finality proof, and every hash that follows from the entries before it. Its hash is
 //! unchanged, and a later block of the object proves it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
     BlockSummary, FinalMasterBlock, Finality, FinalityProof, FinalityVerifier, HeaderProof,
-    MasterState,
+    MasterState, Outages,
 };
-use rubicon_types::{Hash, Header, ShardId, merkle};
+use rubicon_types::{Hash, Header, Revisions, ShardId, decode, merkle};
 
 use crate::{
     Result,
+    legacy::{OldEntries, OldMasterBlock},
     shard_blocks::{derive_idle_position, is_idle},
     stream::{EntryStatus, StreamObject, StreamWriter},
 };
@@ -32,8 +33,11 @@ pub struct ArchivedMasterBlock {
     pub headers: Vec<Header>,
     /// Proves that the block is final.
     pub proof: FinalityProof,
-    /// The block with its certificates. `None` only if every header is idle.
+    /// The block with its certificates. `None` only if it is old, or every header is idle.
     pub full: Option<Arc<FinalMasterBlock>>,
+    /// Replaces `full` in protocol versions 1 to 4. No peer sends it.
+    #[borsh(skip)]
+    pub old: Option<Arc<OldMasterBlock>>,
 }
 
 impl ArchivedMasterBlock {
@@ -44,6 +48,18 @@ impl ArchivedMasterBlock {
             && self.summary.headers_root == build_header_tree(&self.headers).root()
             && self.headers.iter().all(is_idle)
             && verifier.verify_proof(&self.summary, &self.proof).is_ok()
+    }
+
+    /// The time of the certificate of the header at `index`, and its number of signers, unless the block is reduced.
+    pub fn get_certification(&self, index: usize) -> Option<(u64, u32)> {
+        if let Some(old) = &self.old {
+            return old.certifications.get(index).copied();
+        }
+        let entry = self.full.as_ref()?.block.headers.get(index)?;
+        Some((
+            entry.certified_at_ms,
+            entry.certificate.signers().iter().count() as u32,
+        ))
     }
 
     /// Proves the header at `index` of [`headers`](Self::headers), if there is one.
@@ -64,6 +80,7 @@ impl From<Arc<FinalMasterBlock>> for ArchivedMasterBlock {
             headers: iterate_headers(&full).cloned().collect(),
             proof: full.proof.clone(),
             full: Some(full),
+            old: None,
         }
     }
 }
@@ -75,77 +92,167 @@ pub(crate) struct FullEntry {
     pub state: Option<Arc<MasterState>>,
 }
 
+/// What readers of the history need of a master state, in any protocol version.
+#[derive(Clone, Debug)]
+pub struct StateSummary {
+    /// The epoch of the state's configuration.
+    pub epoch: u32,
+    /// [`MasterState::height`].
+    pub height: u64,
+    /// [`MasterState::retain_from_master_height`].
+    pub retain_from_master_height: u64,
+    /// [`MasterState::outages`].
+    pub outages: Outages,
+    /// [`MasterState::revisions`].
+    pub revisions: Revisions,
+}
+
+impl From<&MasterState> for StateSummary {
+    fn from(state: &MasterState) -> Self {
+        Self {
+            epoch: state.config.epoch,
+            height: state.height,
+            retain_from_master_height: state.retain_from_master_height(),
+            outages: state.outages.clone(),
+            revisions: state.revisions.clone(),
+        }
+    }
+}
+
+/// The tags 0 and 1 are those of protocol versions 1 to 4.
 #[derive(BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(crate) enum MasterEntry {
+    Full(FullEntry) = 2,
+    Reduced(BlockSummary, Vec<Header>) = 3,
+}
+
+/// The value of an object. All of its entries have one format.
+pub(crate) enum StoredEntries {
+    Current(Vec<MasterEntry>),
+    Old(OldEntries),
+}
+
+impl BorshSerialize for StoredEntries {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Current(entries) => entries.serialize(writer),
+            Self::Old(old) => writer.write_all(&old.content),
+        }
+    }
+}
+
+impl BorshDeserialize for StoredEntries {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut content = Vec::new();
+        reader.read_to_end(&mut content)?;
+        let stored = match OldEntries::matches_content(&content) {
+            true => OldEntries::decode(content).map(Self::Old),
+            false => decode(&content).map(Self::Current),
+        };
+        stored.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+    }
+}
+
+/// A stored block with its hashes restored. It is not verified.
+pub(crate) struct Entry {
+    pub summary: BlockSummary,
+    pub headers: Vec<Header>,
+    pub content: EntryContent,
+}
+
+pub(crate) enum EntryContent {
+    Reduced,
     Full(FullEntry),
-    Reduced(BlockSummary, Vec<Header>),
+    Old {
+        block: Arc<OldMasterBlock>,
+        proof: FinalityProof,
+        state: Option<Arc<StateSummary>>,
+    },
 }
 
-/// The entries of one object, with their hashes restored. They are not verified.
-pub(crate) struct MasterObject(Vec<MasterEntry>);
-
-impl MasterEntry {
-    fn get_height(&self) -> u64 {
-        match self {
-            Self::Full(entry) => entry.block.block.height,
-            Self::Reduced(summary, _) => summary.height,
-        }
-    }
-
-    fn get_summary(&self) -> BlockSummary {
-        match self {
-            Self::Full(entry) => entry.block.block.summarize(),
-            Self::Reduced(summary, _) => summary.clone(),
+impl Entry {
+    fn get_proof(&self) -> Option<&FinalityProof> {
+        match &self.content {
+            EntryContent::Reduced => None,
+            EntryContent::Full(entry) => Some(&entry.block.proof),
+            EntryContent::Old { proof, .. } => Some(proof),
         }
     }
 }
+
+/// The entries of one object.
+pub(crate) struct MasterObject(Vec<Entry>);
 
 impl MasterObject {
+    fn find_entry(&self, height: u64) -> Option<&Entry> {
+        self.0.iter().find(|entry| entry.summary.height == height)
+    }
+
     /// The block at `height`, if the object holds it and a proof for it.
     pub fn get_block(&self, height: u64) -> Option<ArchivedMasterBlock> {
-        let mut entries = self
-            .0
-            .iter()
-            .skip_while(|entry| entry.get_height() != height);
-        let (summary, headers) = match entries.next()? {
-            MasterEntry::Full(entry) => return Some(entry.block.clone().into()),
-            MasterEntry::Reduced(summary, headers) => (summary.clone(), headers.clone()),
-        };
-        let mut descendants = Vec::new();
-        let mut finality = entries.find_map(|entry| {
-            descendants.push(entry.get_summary());
-            match entry {
-                MasterEntry::Full(entry) => Finality::decode(&entry.block.proof).ok(),
-                MasterEntry::Reduced(..) => None,
-            }
+        let mut entries = (self.0.iter()).skip_while(|entry| entry.summary.height != height);
+        let entry = entries.next()?;
+        let proof = entry.get_proof().cloned().or_else(|| {
+            let mut descendants = Vec::new();
+            let mut finality = entries.find_map(|descendant| {
+                descendants.push(descendant.summary.clone());
+                Finality::decode(descendant.get_proof()?).ok()
+            })?;
+            finality.descendants.splice(..0, descendants);
+            Some(finality.encode())
         })?;
-        finality.descendants.splice(..0, descendants);
+        let (full, old) = match &entry.content {
+            EntryContent::Reduced => (None, None),
+            EntryContent::Full(full) => (Some(full.block.clone()), None),
+            EntryContent::Old { block, .. } => (None, Some(block.clone())),
+        };
         Some(ArchivedMasterBlock {
-            summary,
-            headers,
-            proof: finality.encode(),
-            full: None,
+            summary: entry.summary.clone(),
+            headers: entry.headers.clone(),
+            proof,
+            full,
+            old,
         })
     }
 
-    /// The state after the block at `height`, if that is a checkpoint.
+    /// The state after the block at `height`, if that is a checkpoint of the current protocol version.
     pub fn get_state(&self, height: u64) -> Option<Arc<MasterState>> {
-        match self.0.iter().find(|entry| entry.get_height() == height)? {
-            MasterEntry::Full(entry) => entry.state.clone(),
-            MasterEntry::Reduced(..) => None,
+        match &self.find_entry(height)?.content {
+            EntryContent::Full(entry) => entry.state.clone(),
+            EntryContent::Reduced | EntryContent::Old { .. } => None,
+        }
+    }
+
+    /// The state after the object's last block, if that is a checkpoint of any protocol version.
+    pub fn summarize_last_state(&self) -> Option<Arc<StateSummary>> {
+        match &self.0.last()?.content {
+            EntryContent::Reduced => None,
+            EntryContent::Full(entry) => Some(Arc::new(entry.state.as_deref()?.into())),
+            EntryContent::Old { state, .. } => state.clone(),
+        }
+    }
+
+    /// Compares the block with `hash` with what the object holds at `height`.
+    pub fn compare_hash(&self, height: u64, hash: Hash) -> EntryStatus {
+        match self.find_entry(height) {
+            Some(entry) if entry.summary.hash() == hash => EntryStatus::Stored,
+            Some(_) => EntryStatus::Conflicting,
+            None => EntryStatus::Skipped,
         }
     }
 }
 
 impl StreamObject for MasterObject {
     type Entry = FullEntry;
-    type Stored = Vec<MasterEntry>;
+    type Stored = StoredEntries;
 
     fn get_height(entry: &FullEntry) -> u64 {
         entry.block.block.height
     }
 
-    fn pack_entries(entries: &[FullEntry]) -> Vec<MasterEntry> {
+    fn pack_entries(entries: &[FullEntry]) -> StoredEntries {
         // A chain that resumes from a checkpoint needs the blocks whose slices it may still read.
         let checkpoint = entries
             .last()
@@ -175,41 +282,44 @@ impl StreamObject for MasterObject {
             predictor.record_block(&summary, iterate_headers(&entry.block));
             packed
         };
-        entries.iter().map(pack_entry).collect()
+        StoredEntries::Current(entries.iter().map(pack_entry).collect())
     }
 
-    fn unpack_entries(mut entries: Vec<MasterEntry>) -> Self {
+    fn unpack_entries(stored: StoredEntries) -> Self {
         let mut predictor = HashPredictor::default();
-        for entry in &mut entries {
-            match entry {
-                MasterEntry::Full(FullEntry { block, .. }) => {
-                    predictor.record_block(&block.block.summarize(), iterate_headers(block));
-                }
-                MasterEntry::Reduced(summary, headers) => {
-                    predictor.toggle_masks(summary, headers);
+        let unpack_entry = |stored| {
+            let entry = match stored {
+                MasterEntry::Full(full) => Entry {
+                    summary: full.block.block.summarize(),
+                    headers: iterate_headers(&full.block).cloned().collect(),
+                    content: EntryContent::Full(full),
+                },
+                MasterEntry::Reduced(mut summary, mut headers) => {
+                    predictor.toggle_masks(&mut summary, &mut headers);
                     summary.header_count = headers.len() as u32;
-                    summary.headers_root = build_header_tree(headers).root();
-                    predictor.record_block(summary, headers.iter());
+                    summary.headers_root = build_header_tree(&headers).root();
+                    Entry {
+                        summary,
+                        headers,
+                        content: EntryContent::Reduced,
+                    }
                 }
-            }
-        }
-        Self(entries)
+            };
+            predictor.record_block(&entry.summary, entry.headers.iter());
+            entry
+        };
+        Self(match stored {
+            StoredEntries::Current(entries) => entries.into_iter().map(unpack_entry).collect(),
+            StoredEntries::Old(old) => old.entries,
+        })
     }
 
     fn list_heights(&self) -> Vec<u64> {
-        self.0.iter().map(MasterEntry::get_height).collect()
+        self.0.iter().map(|entry| entry.summary.height).collect()
     }
 
     fn compare_entry(&self, FullEntry { block, .. }: &FullEntry) -> EntryStatus {
-        let stored = self
-            .0
-            .iter()
-            .find(|entry| entry.get_height() == block.block.height);
-        match stored {
-            Some(entry) if entry.get_summary() == block.block.summarize() => EntryStatus::Stored,
-            Some(_) => EntryStatus::Conflicting,
-            None => EntryStatus::Skipped,
-        }
+        self.compare_hash(block.block.height, block.block.hash())
     }
 }
 
@@ -289,8 +399,13 @@ mod tests {
             state_hash: Hash::ZERO,
         };
         let stored = MasterEntry::Reduced(summary, vec![Header::default(); 2]);
-        let object = MasterObject::unpack_entries(vec![stored]);
-        let [MasterEntry::Reduced(summary, headers)] = &object.0[..] else {
+        let object = MasterObject::unpack_entries(StoredEntries::Current(vec![stored]));
+        let [
+            Entry {
+                summary, headers, ..
+            },
+        ] = &object.0[..]
+        else {
             panic!("expected one reduced entry");
         };
         let proof = HeaderProof {

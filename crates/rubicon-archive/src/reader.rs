@@ -184,6 +184,19 @@ impl<A: Application> ArchiveReader<A> {
         &self.0.genesis
     }
 
+    /// The hash of the genesis.
+    pub fn chain_id(&self) -> &Hash {
+        &self.0.chain_id
+    }
+
+    /// Whether master block `height`, or at 0 the genesis, has protocol version 1 to 4.
+    pub(crate) fn is_old_height(&self, height: u64) -> bool {
+        self.verifier()
+            .find_epoch_at(height)
+            .config
+            .has_old_version()
+    }
+
     /// The verifier, which knows the epoch starts that have been read.
     pub fn verifier(&self) -> &FinalityVerifier {
         &self.0.verifier
@@ -292,6 +305,7 @@ impl<A: Application> ArchiveReader<A> {
 
     /// The newest master block up to `max_height` whose state the archive determines, and that
     /// state. Every master block from the state's `retain_from_master_height` is archived in full.
+    /// It is never a block of an old protocol version.
     pub async fn read_checkpoint(
         &self,
         max_height: u64,
@@ -309,6 +323,9 @@ impl<A: Application> ArchiveReader<A> {
         let mut descendants: Vec<Arc<FinalMasterBlock>> = Vec::new();
         for height in (1..=max_height).rev() {
             let found = self.find_master_block(height).await?;
+            if self.is_old_height(height) {
+                break;
+            }
             let Some((Some(block), state)) =
                 found.map(|(block, object)| (block.full, object.get_state(height)))
             else {
@@ -382,11 +399,14 @@ impl<A: Application> ArchiveReader<A> {
         Ok(None)
     }
 
-    /// The block with the final `header`, if it is idle or the archive has it.
+    /// The block with the final `header`, if it has the current format, and is idle or archived.
     pub async fn read_shard_block(
         &self,
         header: &Header,
     ) -> Result<Option<Arc<Block<A::Executor>>>> {
+        if header.format.is_old() {
+            return Ok(None);
+        }
         let bytes = self.apply_damage_policy(self.read_encoded_block(header).await)?;
         let block = bytes.map(|bytes| self.decode_block(header, &bytes));
         self.apply_damage_policy(block.transpose())

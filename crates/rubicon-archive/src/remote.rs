@@ -10,7 +10,7 @@ use rubicon_network::{Channel, Network};
 use rubicon_types::{NodeId, Role, Topology, decode, encode};
 
 use crate::{
-    Archive, ArchiveError, Result, import::IMPORT_EPOCH, object::MAX_OBJECT_BYTES,
+    Archive, ArchiveError, Result, legacy::IMPORT_EPOCH, object::MAX_OBJECT_BYTES,
     storage::classify_read, stream::format_epoch_directory,
 };
 

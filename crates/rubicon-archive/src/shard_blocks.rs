@@ -5,20 +5,15 @@
 
 use bytes::Bytes;
 use rubicon_engine::{Application, Block, EngineOf};
-use rubicon_types::{ByteReader, Hash, Header, ProcessingPosition, ShardId, v1};
+use rubicon_types::{ByteReader, Hash, Header, ProcessingPosition, ShardId};
 
 use crate::{
-    ArchiveError, Result,
+    ArchiveError, Result, legacy,
     stream::{EntryStatus, StreamObject},
 };
 
 /// The body of a commit record that counts no emitted message, bounce or changed account.
-pub(crate) fn get_idle_body(epoch: u32) -> &'static [u8] {
-    match epoch {
-        v1::EPOCH => &[0; 2],
-        _ => &[0; 3],
-    }
-}
+pub(crate) const IDLE_BODY: [u8; 3] = [0; 3];
 
 pub(crate) fn format_block_stream(shard: ShardId) -> String {
     format!("shard-{shard}/blocks")
@@ -26,9 +21,12 @@ pub(crate) fn format_block_stream(shard: ShardId) -> String {
 
 /// Whether `header` determines its whole block, which then needs no storage.
 pub fn is_idle(header: &Header) -> bool {
+    if header.format.is_old() {
+        return legacy::encode_idle_block(header).is_some();
+    }
     header.external_count == 0
         && header.internal_count == 0
-        && header.record_hash == Hash::of(get_idle_body(header.epoch))
+        && header.record_hash == Hash::of(&IDLE_BODY)
         && header.position_hash == derive_idle_position(header).hash()
 }
 
@@ -42,19 +40,24 @@ pub(crate) fn derive_idle_position(header: &Header) -> ProcessingPosition {
 
 /// The encoding of the idle block with `header`.
 pub(crate) fn encode_idle_block(header: &Header) -> Bytes {
+    if let Some(bytes) = legacy::encode_idle_block(header) {
+        return bytes;
+    }
     let mut record = header.encode_prefix(&derive_idle_position(header));
-    record.extend(get_idle_body(header.epoch));
+    record.extend(IDLE_BODY);
     rubicon_types::encode(&record).into()
 }
 
-/// The block with `header`, if it is idle.
+/// The block with `header`, if it is idle and has the current format.
 pub fn derive_idle_block<A: Application>(
     chain_id: &Hash,
     engine: &EngineOf<A>,
     header: &Header,
 ) -> Result<Option<Block<A::Executor>>> {
     let decode = || decode_block::<A>(chain_id, engine, header, &encode_idle_block(header));
-    is_idle(header).then(decode).transpose()
+    (!header.format.is_old() && is_idle(header))
+        .then(decode)
+        .transpose()
 }
 
 /// Whether the encoded block `bytes` starts with `header`.

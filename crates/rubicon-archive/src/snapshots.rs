@@ -1,6 +1,6 @@
 //! Shard snapshots in the archive, and states restored from them.
 
-use std::cmp::Reverse;
+use std::{cmp::Reverse, collections::VecDeque, ops::RangeInclusive};
 
 use rubicon_engine::{Application, ShardState};
 use rubicon_types::{Header, ShardId};
@@ -49,9 +49,13 @@ impl Archive {
             .map(drop)
     }
 
+    pub(crate) async fn read_snapshot_bytes(&self, id: SnapshotId) -> Result<Option<Vec<u8>>> {
+        self.read_value(&id.format_name()).await
+    }
+
     /// The size of a snapshot, if it exists and its checksum is right.
     pub(crate) async fn check_snapshot(&self, id: SnapshotId) -> Result<Option<u64>> {
-        let bytes = ignore_invalid(self.read_value::<Vec<u8>>(&id.format_name()).await)?;
+        let bytes = ignore_invalid(self.read_snapshot_bytes(id).await)?;
         Ok(bytes.map(|bytes| bytes.len() as u64))
     }
 }
@@ -93,11 +97,7 @@ impl<A: Application> ArchiveReader<A> {
         for id in self.list_snapshot_ids(header.shard).await? {
             if id.height <= header.height {
                 match self.load_snapshot(id).await {
-                    Ok(Some(state)) => {
-                        return self
-                            .apply_blocks(state, id.master_height.max(1), header)
-                            .await;
-                    }
+                    Ok(Some(state)) => return self.apply_blocks(state, id, header).await,
                     Ok(None) => {}
                     Err(error @ ArchiveError::Invalid { .. }) => result = Err(error),
                     Err(error) => return Err(error),
@@ -107,43 +107,46 @@ impl<A: Application> ArchiveReader<A> {
         result
     }
 
-    /// Advances `state` to `target` with the blocks that the master blocks from `master_height` list.
+    /// Advances `state` to `target` with the blocks after its snapshot `id`.
     async fn apply_blocks(
         &self,
         mut state: ShardState<A::Executor>,
-        mut master_height: u64,
+        id: SnapshotId,
         target: &Header,
     ) -> Result<Option<ShardState<A::Executor>>> {
         let engine = self.create_engine(&self.verifier().latest_epoch().config, target.shard);
-        while state.final_header().height < target.height {
-            let Some(master_block) = self.read_master_block(master_height).await? else {
+        let mut descendants = self.list_descendants(id, target);
+        while let Some(header) = descendants.read_next_header().await? {
+            let Some(block) = self.read_shard_block(&header).await? else {
                 return Ok(None);
             };
-            let heights = state.final_header().height + 1..=target.height;
-            for header in &master_block.headers {
-                if header.shard == target.shard && heights.contains(&header.height) {
-                    let Some(block) = self.read_shard_block(header).await? else {
-                        return Ok(None);
-                    };
-                    engine.apply_block(&mut state, &block).map_err(|error| {
-                        ArchiveError::new_invalid(describe_block(header), error)
-                    })?;
-                    state.finalize_oldest();
-                }
-            }
-            master_height += 1;
+            (engine.apply_block(&mut state, &block))
+                .map_err(|error| ArchiveError::new_invalid(describe_block(&header), error))?;
+            state.finalize_oldest();
         }
         Ok((state.final_header() == target).then_some(state))
     }
 
-    /// Returns `None` if the snapshot's block is not in the archived master chain.
+    pub(crate) fn list_descendants(&self, id: SnapshotId, target: &Header) -> Descendants<'_, A> {
+        Descendants {
+            reader: self,
+            shard: id.shard,
+            heights: id.height + 1..=target.height,
+            next_master_height: id.master_height.max(1),
+            headers: VecDeque::new(),
+        }
+    }
+
+    /// Returns `None` if the snapshot is old, or its block is not in the archived master chain.
     async fn load_snapshot(&self, id: SnapshotId) -> Result<Option<ShardState<A::Executor>>> {
-        let name = id.format_name();
-        let Some(bytes) = self.archive().read_value::<Vec<u8>>(&name).await? else {
+        if self.is_old_height(id.master_height) {
+            return Ok(None);
+        }
+        let Some(bytes) = self.archive().read_snapshot_bytes(id).await? else {
             return Ok(None);
         };
         let state = ShardState::<A::Executor>::from_snapshot(&bytes)
-            .map_err(|error| ArchiveError::new_invalid(name, error))?;
+            .map_err(|error| ArchiveError::new_invalid(id.format_name(), error))?;
         let header = state.final_header();
         let is_final = match id.height {
             0 => *header == self.genesis().get_header(id.shard),
@@ -173,5 +176,38 @@ impl<A: Application> ArchiveReader<A> {
         }
         ids.sort_by_key(|id| Reverse(id.height));
         Ok(ids)
+    }
+}
+
+/// Reads the final headers after a snapshot from the archived master blocks.
+pub(crate) struct Descendants<'a, A> {
+    reader: &'a ArchiveReader<A>,
+    shard: ShardId,
+    /// The heights that have not been returned.
+    heights: RangeInclusive<u64>,
+    next_master_height: u64,
+    headers: VecDeque<Header>,
+}
+
+impl<A: Application> Descendants<'_, A> {
+    /// Returns `None` after the last header, and at a missing master block.
+    pub async fn read_next_header(&mut self) -> Result<Option<Header>> {
+        let Some(height) = self.heights.next() else {
+            return Ok(None);
+        };
+        while self.headers.is_empty() {
+            let Some(block) = self
+                .reader
+                .read_master_block(self.next_master_height)
+                .await?
+            else {
+                return Ok(None);
+            };
+            let is_later = |header: &&Header| header.shard == self.shard && header.height >= height;
+            self.headers
+                .extend(block.headers.iter().filter(is_later).cloned());
+            self.next_master_height += 1;
+        }
+        Ok(self.headers.pop_front())
     }
 }

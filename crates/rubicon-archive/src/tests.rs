@@ -19,7 +19,7 @@ use crate::{
     master_blocks::{FullEntry, MASTER_STREAM, MasterObject},
     object::{decode_object, encode_object},
     protocol::{ArchiveProgress, ShardProgress},
-    shard_blocks::{ShardObject, derive_idle_position, get_idle_body},
+    shard_blocks::{IDLE_BODY, ShardObject, derive_idle_position},
     stream::{DIRECTORY_HEIGHTS, Stream, StreamObject, StreamWriter},
 };
 
@@ -73,7 +73,7 @@ fn extend_chain(
             chain_time_ms: time_ms,
             master_ref: state.height,
             retain_from_master_height: state.height.max(1),
-            record_hash: Hash::of(get_idle_body(config.epoch)),
+            record_hash: Hash::of(&IDLE_BODY),
             ..Header::default()
         };
         header.position_hash = derive_idle_position(&header).hash();
@@ -370,21 +370,8 @@ fn block_with_another_header_is_refused_before_its_body_is_decoded() {
     assert!(message.contains("its header does not have"), "{message}");
 }
 
-/// Four idle blocks, of which the last is a checkpoint.
-fn encode_master_object() -> Bytes {
-    let reader = create_reader();
-    let mut entries = extend_chain(
-        reader.verifier(),
-        &MasterState::genesis(reader.genesis()),
-        600,
-        4,
-    );
-    entries[..3].iter_mut().for_each(|entry| entry.state = None);
-    encode_object(&MasterObject::pack_entries(&entries))
-}
-
 #[test]
-fn objects_match_golden_bytes() {
+fn objects_of_release_0_3_0_decode() {
     let golden: Vec<_> = include_str!("golden_v1.txt")
         .lines()
         .map(|line| hex::decode(line).unwrap())
@@ -392,23 +379,12 @@ fn objects_match_golden_bytes() {
     assert_eq!(decode_object(&golden[0]), Ok(create_progress(2)));
     let blocks = ShardObject::unpack_entries(decode_object(&golden[1]).unwrap());
     assert_eq!(blocks.get_entry(7).unwrap(), "ab");
-    let master = MasterObject::unpack_entries(decode_object(&golden[2]).unwrap_or_else(|error| {
-        panic!(
-            "{error}; the current encoding is {}",
-            hex::encode(encode_master_object())
-        )
-    }));
-    let [reduced, full, checkpoint] = [2, 3, 4].map(|height| master.get_block(height).unwrap());
-    assert_eq!(
-        (reduced.full, reduced.summary.hash()),
-        (None, full.summary.parent_hash)
-    );
-    assert!(
-        master
-            .get_state(4)
-            .unwrap()
-            .is_result_of(&checkpoint.full.unwrap().block)
-    );
+    // Four idle blocks, of which the last is a checkpoint.
+    let master = MasterObject::unpack_entries(decode_object(&golden[2]).unwrap());
+    let [reduced, full] = [2, 3].map(|height| master.get_block(height).unwrap());
+    assert_eq!(reduced.summary.hash(), full.summary.parent_hash);
+    assert!(reduced.old.is_none() && full.old.is_some());
+    assert_eq!(master.summarize_last_state().unwrap().height, 4);
 
     let next_version = [&[2], &encode_object(&0u8)[1..]].concat();
     assert!(

@@ -20,22 +20,8 @@ use crate::{
 const MARKER_NAME: &str = "rubicon-upgrade";
 
 impl Archive {
-    /// Durably stores verified master blocks, in ascending order, in the directory of the restart
-    /// epoch `epoch`. Idempotent. Through the archivers, one call takes up to 60 MiB.
-    pub async fn import_master_blocks(
-        &self,
-        epoch: u32,
-        blocks: &[Arc<FinalMasterBlock>],
-    ) -> Result<()> {
-        let blocks = blocks.iter().cloned();
-        let entries = Vec::from_iter(blocks.map(|block| FullEntry { block, state: None }));
-        StreamWriter::new(Stream::new(self, epoch, MASTER_STREAM))
-            .append_master_entries(&entries)
-            .await
-    }
-
     /// Like [`import_master_blocks`](Self::import_master_blocks), for the heights and encodings of
-    /// blocks of `shard`. Idle blocks may be left out.
+    /// blocks of `shard`, in any format. Idle blocks may be left out.
     pub async fn import_shard_blocks(
         &self,
         epoch: u32,

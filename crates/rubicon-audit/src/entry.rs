@@ -24,14 +24,6 @@ pub enum Entry {
     Balances(Vec<(Address, u64)>),
     /// The chain's revisions so far. Each must precede the first block that uses it.
     Revisions(Revisions),
-    /// The protocol version from `epoch` on. It must precede that epoch's first block. Without one,
-    /// an epoch after the genesis's has the genesis's version, or version 2 if that is higher.
-    ProtocolVersion {
-        /// The epoch's number.
-        epoch: u32,
-        /// Its `protocol_version`.
-        version: u32,
-    },
 }
 
 /// What a client knows for certain about a payment. Refusals are not final, and are not recorded.

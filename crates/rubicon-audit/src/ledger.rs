@@ -90,8 +90,6 @@ pub(crate) struct Ledger {
     max_payment_lifetime_ms: u64,
     free_account_count: u64,
     min_opening_amount: u64,
-    /// The protocol version of the current block.
-    pub protocol_version: u32,
     /// The smallest credit that opens an account in the current block.
     opening_amount: u128,
     /// What the latest message was charged.
@@ -118,7 +116,6 @@ impl Ledger {
             max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
             free_account_count: genesis.config.free_account_count,
             min_opening_amount: genesis.config.min_opening_amount,
-            protocol_version: genesis.config.protocol_version,
             opening_amount: 0,
             charge: Charge::default(),
             fees: 0,
@@ -133,11 +130,10 @@ impl Ledger {
         }
     }
 
-    /// Selects the rules of the next block.
-    pub fn start_block(&mut self, protocol_version: u32) {
-        self.protocol_version = rubicon_types::get_rules_version(protocol_version);
+    /// Computes the opening amount of the next block.
+    pub fn start_block(&mut self) {
         self.opening_amount = 0;
-        if self.protocol_version >= 2 && self.count_accounts() >= self.free_account_count {
+        if self.count_accounts() >= self.free_account_count {
             let doubling_count = (self.count_accounts() - self.free_account_count)
                 / (self.free_account_count / 8).max(1);
             self.opening_amount =
@@ -309,7 +305,7 @@ impl Ledger {
     pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
-        if self.protocol_version >= 2 && is_invalid(payment) {
+        if is_invalid(payment) {
             return Outcome::Invalid;
         }
         if payment.expires_at_ms() < chain_time_ms {
@@ -361,9 +357,7 @@ impl Ledger {
             account.next_sequence = payment.sequence() + 1;
         }
         let debit = debit.filter(|debit| debit + fee <= u128::from(account.balance));
-        if debit.is_some() || self.protocol_version >= 2 {
-            self.charge.fee = fee.min(account.balance.into()) as u64;
-        }
+        self.charge.fee = fee.min(account.balance.into()) as u64;
         account.balance -= self.charge.fee;
         self.fees = self.fees.saturating_add(self.charge.fee);
         let Some(debit) = debit else {
@@ -436,7 +430,7 @@ impl Ledger {
     pub fn apply_transfer(&mut self, receiver: Address, transfer: &Transfer) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
-        let is_fee_pool = receiver == self.fee_pool && self.protocol_version >= 2;
+        let is_fee_pool = receiver == self.fee_pool;
         if is_fee_pool && let Some(outcome) = self.apply_pool_transfer(transfer) {
             return outcome;
         }
@@ -448,11 +442,10 @@ impl Ledger {
             sender: receiver,
             ..*transfer
         };
-        let is_unsafe = self.protocol_version >= 2 && has_small_order(&receiver);
+        let is_unsafe = has_small_order(&receiver);
         let is_too_small = u128::from(transfer.amount) < self.opening_amount
             && !self.accounts.contains_key(&receiver);
-        let is_no_key = self.protocol_version >= 4
-            && !self.accounts.contains_key(&receiver)
+        let is_no_key = !self.accounts.contains_key(&receiver)
             && CompressedEdwardsY(receiver.0).decompress().is_none();
         if transfer.kind == TransferKind::Credit
             && (is_fee_pool || rule.is_closed || is_unsafe || is_too_small || is_no_key)
@@ -476,10 +469,8 @@ impl Ledger {
             index,
             ..Account::default()
         });
-        if self.protocol_version >= 3 {
-            let total = account.balance.saturating_add(transfer.amount);
-            share = share.min(total.saturating_sub(self.fee));
-        }
+        let total = account.balance.saturating_add(transfer.amount);
+        share = share.min(total.saturating_sub(self.fee));
         // Only a message that was never emitted can overflow, and that is reported separately.
         account.balance = account.balance.saturating_add(transfer.amount - share);
         if share == 0 {

@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::{Entry, ShardPosition};
 
 const MAGIC: [u8; 8] = *b"RUBAUDIT";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 const GENESIS_FILE_NAME: &str = "genesis.json";
 /// The Borsh tag of [`Entry::Block`].
 const BLOCK_TAG: u8 = 1;
@@ -105,7 +105,7 @@ impl RecordReader {
                 BorshDeserialize::deserialize_reader(&mut file)?;
             if (magic, version) != (MAGIC, FORMAT_VERSION) {
                 return Err(io::Error::other(format!(
-                    "expected record format version {FORMAT_VERSION}"
+                    "expected record format version {FORMAT_VERSION}; the release that wrote a record audits it"
                 )));
             }
             if (actual_chain_id, actual_shard) != (chain_id, shard) {

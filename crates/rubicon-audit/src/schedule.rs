@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource, v1};
+use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource};
 
 use crate::{
     ViolationKind,
@@ -12,9 +12,7 @@ use crate::{
 
 const GROUP_TAG: u8 = 0;
 const SLOT_TAG: u8 = 1;
-const EXTERNAL_TAG: u8 = 2;
-const INTERNAL_TAG: u8 = 3;
-const INTERNAL_WITH_CONTENT_TAG: u8 = 4;
+const INTERNAL_TAG: u8 = 4;
 
 /// Orders one account's messages in a block: externals by input index, and internals by key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -96,7 +94,6 @@ impl ScheduleChecker {
     pub fn check_message(
         &mut self,
         header: &Header,
-        protocol_version: u32,
         message: &TracedMessage<'_>,
         emitted_count: usize,
         violations: &mut Violations,
@@ -111,11 +108,8 @@ impl ScheduleChecker {
 
         let rank = match message.source {
             TracedSource::External { input_index, .. } => {
-                match header.epoch {
-                    v1::EPOCH => self.encode_step((EXTERNAL_TAG, input_index)),
-                    // The hash covers only the queue's groups.
-                    _ => self.encoded_plan.truncate(self.group_offset),
-                }
+                // The hash covers only the queue's groups.
+                self.encoded_plan.truncate(self.group_offset);
                 match input_index < header.leading_external_count {
                     true => MessageRank::LeadingExternal(input_index),
                     false => MessageRank::TrailingExternal(input_index),
@@ -126,17 +120,8 @@ impl ScheduleChecker {
                 emitted_lt,
                 payload,
             } => {
-                if protocol_version >= 3 {
-                    self.encode_step((
-                        INTERNAL_WITH_CONTENT_TAG,
-                        key,
-                        emitted_lt,
-                        payload.len() as u8,
-                    ));
-                    self.encoded_plan.extend_from_slice(payload);
-                } else {
-                    self.encode_step((INTERNAL_TAG, key));
-                }
+                self.encode_step((INTERNAL_TAG, key, emitted_lt, payload.len() as u8));
+                self.encoded_plan.extend_from_slice(payload);
                 self.max_inbound_lt = self.max_inbound_lt.max(Some(emitted_lt));
                 MessageRank::Internal(key)
             }
@@ -192,7 +177,7 @@ impl ScheduleChecker {
             check!(
                 violations,
                 LogicalTime,
-                header.epoch == v1::EPOCH || Some(rank) >= last_rank,
+                Some(rank) >= last_rank,
                 "{rank:?} has lt {}, which is above that of {last_rank:?}",
                 interval.start
             );

@@ -2,7 +2,7 @@
 
 use rubicon_master::StateProof;
 pub use rubicon_types::Checkpoint;
-use rubicon_types::{StartReason, decode};
+use rubicon_types::decode;
 
 use crate::{
     ClaimedBlock, Client, ClientError, Code, ProofError, Verifier, evidence::check_condition,
@@ -50,7 +50,9 @@ impl Verifier {
             format!("the checkpoint's epoch_starts do not end with epoch {epoch} and id {epoch_id}")
         })?;
         (self.finality().add_epoch_starts(epoch_starts)).map_err(ProofError::from_reason)?;
-        if !state_proof.is_empty() {
+        if !state_proof.is_empty() && last.config.has_old_version() {
+            self.trust_old_state_proof(state_proof)?;
+        } else if !state_proof.is_empty() {
             let proof: StateProof = decode(state_proof)?;
             if !self.finality().is_abandoned(proof.summary()) {
                 self.verify_state(proof)?;
@@ -71,16 +73,12 @@ impl Client {
 
     /// Reads a master state, and returns it with the epochs up to its own.
     pub async fn fetch_checkpoint(&self) -> Result<Checkpoint, ClientError> {
-        let state = self.get_state().await?;
+        self.get_state().await?;
         // It is read first, so that the checkpoint has its epoch.
         let state_proof = self.verifier().encode_newest_state();
-        let mut checkpoint = self.verifier().create_checkpoint();
-        let is_recovered = (checkpoint.epoch_starts.iter())
-            .any(|approved| approved.start.reason == StartReason::Recovery);
-        // Release 0.5.0 refuses the field, so a chain that it can follow has it only after a recovery.
-        if is_recovered || state.config.has_v4_rules() {
-            checkpoint.state_proof = state_proof.unwrap_or_default();
-        }
-        Ok(checkpoint)
+        Ok(Checkpoint {
+            state_proof: state_proof.unwrap_or_default(),
+            ..self.verifier().create_checkpoint()
+        })
     }
 }

@@ -5,9 +5,9 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_api::response_budget::{charge_current_budget, get_current_budget};
-use rubicon_ledger::{UnprovedCredits, VerifiedTrace, verify_external_groups, verify_trace};
+use rubicon_ledger::{verify_external_groups, verify_trace};
 use rubicon_master::MasterState;
-use rubicon_types::{Hash, Header, ShardId, Slice, TICK_MS, decode, encode};
+use rubicon_types::{Hash, Header, ShardId, TICK_MS, decode, encode};
 use tokio::time::{Instant, timeout};
 use tonic::Code;
 
@@ -15,6 +15,7 @@ use crate::{
     Client, ClientError, READ_TIMEOUT, Subscription,
     evidence::{HeaderEvidence, SliceEvidence},
     get_unix_time_ms,
+    legacy::OldTrace,
     proto::{ExportBlocksRequest, ExportedBlock, FinalHeader, MAX_RESPONSE_BYTES},
     routing::wait_for_value,
     server::{Backoff, STREAM_WINDOW_BYTES, Server},
@@ -356,14 +357,12 @@ impl BlockFollower {
         if self.request.headers_only && block.trace.is_empty() {
             return Ok(());
         }
-        let verified = (self.verify_trace(block.trace.clone(), evidence.header)).await?;
-        if self.verification < Verification::Credits {
+        let old_trace = (self.verify_trace(block.trace.clone(), evidence.header)).await?;
+        let Some(trace) = old_trace.filter(|_| self.verification >= Verification::Credits) else {
             return Ok(());
-        }
-        let mut slices = stream::iter(verified.unproved_credits)
-            .map(|(source, credits)| {
-                self.verify_credits(server, source, credits, sent_slices.remove(&source))
-            })
+        };
+        let mut slices = stream::iter(trace.list_sources())
+            .map(|source| self.verify_credits(server, source, &trace, sent_slices.remove(&source)))
             .buffered(MAX_CONCURRENT_SOURCES);
         let mut byte_count = block.trace.len();
         let max_bytes = (byte_count + MAX_SOURCE_SLICE_BYTES).min(MAX_RESPONSE_BYTES / 2);
@@ -378,30 +377,34 @@ impl BlockFollower {
         Ok(())
     }
 
+    /// Checks `trace` against the final `header`, and returns it if it has an old format.
     async fn verify_trace(
         &self,
         trace: Bytes,
         header: Header,
-    ) -> Result<VerifiedTrace, ClientError> {
-        let (chain_id, shard_count) = (*self.client.chain_id(), self.client.shard_count());
-        let genesis = self.client.verifier().genesis.clone();
+    ) -> Result<Option<OldTrace>, ClientError> {
+        let verifier = self.client.verifier().clone();
         let verify = move || {
-            let verified = verify_trace(trace, &header, &chain_id, shard_count)?;
+            if header.format.is_old() {
+                return OldTrace::verify(&verifier, &header, trace).map(Some);
+            }
+            let genesis = &verifier.genesis;
+            let verified = verify_trace(trace, &header, &verifier.chain_id, genesis.shard_count())?;
             verify_external_groups(&verified.trace, &verified.payments, &genesis.config)
-                .map(|()| verified)
+                .map(|()| None)
         };
         (tokio::task::spawn_blocking(verify).await)
             .map_err(ClientError::from_response)?
             .map_err(ClientError::from_response)
     }
 
-    /// Returns the evidence that the block at `height` of `shard` emitted `credits`. Without a
+    /// Returns the evidence that the block at `height` of `shard` emitted its credits in `trace`. Without a
     /// `sent_slice`, it reads that block.
     async fn verify_credits(
         &self,
         server: &Arc<Server>,
         (shard, height): (ShardId, u64),
-        credits: UnprovedCredits,
+        trace: &OldTrace,
         sent_slice: Option<SliceEvidence>,
     ) -> Result<SliceEvidence, ClientError> {
         let evidence = match sent_slice {
@@ -409,19 +412,11 @@ impl BlockFollower {
             sent_slice => sent_slice,
         };
         if let Some(evidence) = evidence {
-            let SliceEvidence {
-                block,
-                proof,
-                slice,
-            } = &evidence;
             (self
                 .client
-                .verify_with(|verifier| verifier.verify_header(block)))
+                .verify_with(|verifier| verifier.verify_header(&evidence.block)))
             .await?;
-            if proof.verify(&block.header, self.shard, slice)
-                && Slice::decode(slice.clone().into())
-                    .is_ok_and(|slice| credits.match_slice(&slice))
-            {
+            if trace.matches_source((shard, height), &evidence) {
                 return Ok(evidence);
             }
         }
@@ -460,16 +455,10 @@ impl BlockFollower {
             return Ok(None);
         };
         let block = decode_header_evidence(&source)?;
-        let diff = (self
+        let trace = self
             .verify_trace(source.trace, block.header.clone())
-            .await?)
-            .diff;
-        let proved = diff.prove_slice(self.shard).zip(diff.get_slice(self.shard));
-        Ok(proved.map(|(proof, slice)| SliceEvidence {
-            block,
-            proof,
-            slice: slice.as_bytes().to_vec(),
-        }))
+            .await?;
+        Ok(trace.and_then(|trace| trace.prove_slice(block, self.shard)))
     }
 
     /// Always false behind a gateway, which fails over by itself.

@@ -27,6 +27,7 @@ mod external;
 mod hedging;
 mod history;
 pub mod json;
+mod legacy;
 mod pay;
 mod proof;
 mod reads;
@@ -41,7 +42,6 @@ pub mod statement_text;
 mod status;
 mod stream;
 mod subscription;
-mod v1_credits;
 
 pub use bytes::Bytes;
 pub use checkpoint::Checkpoint;

@@ -197,9 +197,16 @@ impl Client {
             .block;
         let proved_height = self
             .verify_with(|verifier| {
-                let final_block: FinalMasterBlock = decode(&block)?;
-                verifier.verify_finality(&final_block.block.summarize(), &final_block.proof)?;
-                Ok(final_block.block.height)
+                let verify = || {
+                    let FinalMasterBlock { block, proof } = decode(&block)?;
+                    verifier.verify_finality(&block.summarize(), &proof)?;
+                    Ok(block.height)
+                };
+                verify().or_else(|error| {
+                    verifier
+                        .verify_old_master_block(&block)
+                        .unwrap_or(Err(error))
+                })
             })
             .await?;
         if height.is_some_and(|height| height != proved_height) {

@@ -8,7 +8,7 @@ use rubicon_types::{
     Slice, merkle,
 };
 
-use crate::{Executor, diff::CreditIndex, hashing::StreamHasher, prefetch::prefetch, v1};
+use crate::{Executor, diff::CreditIndex, hashing::StreamHasher, prefetch::prefetch};
 
 /// What a block depends on, besides its parent's state and the inbound queue.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,7 +42,7 @@ impl<X> BlockInputs<X> {
         Self {
             chain_time_ms: header.chain_time_ms,
             master_ref: header.master_ref,
-            inbound_work_budget: header.get_inbound_work_budget(),
+            inbound_work_budget: header.inbound_work_budget,
             leading_external_count: header.leading_external_count,
             externals,
         }
@@ -70,7 +70,7 @@ pub struct Block<E: Executor> {
     pub externals: Vec<E::External>,
     /// The outcome code of each external.
     pub outcomes: Vec<u8>,
-    /// The internal messages that were returned to their senders. Empty in epoch 0.
+    /// The internal messages that were returned to their senders.
     pub bounces: BounceList,
     /// The outgoing messages.
     pub diff: QueueDiff,
@@ -138,7 +138,6 @@ impl<E: Executor> Block<E> {
     #[inline]
     pub(crate) fn get_leaves(&self) -> OutcomeLeaves<'_, E> {
         OutcomeLeaves {
-            epoch: self.header.epoch,
             externals: &self.externals,
             outcomes: &self.outcomes,
             lts: &self.external_lts,
@@ -175,7 +174,6 @@ impl<E: Executor> fmt::Debug for Block<E> {
 
 /// The columns of a block's outcome leaves, in input order.
 pub(crate) struct OutcomeLeaves<'a, E: Executor> {
-    pub epoch: u32,
     pub externals: &'a [E::External],
     pub outcomes: &'a [u8],
     pub lts: &'a [u64],
@@ -187,7 +185,6 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
     fn get_leaf(&self, index: usize) -> OutcomeLeaf {
         let external = &self.externals[index];
         OutcomeLeaf::new(
-            self.epoch,
             E::get_id(external),
             E::get_sequence_owner(external),
             E::get_sequence(external),
@@ -202,20 +199,13 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
     }
 
     pub fn build_tree(&self) -> merkle::Tree {
-        rubicon_types::build_outcome_tree(self.epoch, self.iter())
+        rubicon_types::build_outcome_tree(self.iter())
     }
 }
 
-/// Adds `externals` to the [`Header::externals_hash`] of a block of `epoch`.
-pub(crate) fn hash_externals<E: Executor>(
-    hasher: &mut StreamHasher,
-    epoch: u32,
-    externals: &[E::External],
-) {
+/// Adds `externals` to a [`Header::externals_hash`].
+pub(crate) fn hash_externals<E: Executor>(hasher: &mut StreamHasher, externals: &[E::External]) {
     for external in externals {
-        hasher.write(match epoch {
-            v1::EPOCH => external.as_ref(),
-            _ => E::get_witness(external),
-        });
+        hasher.write(E::get_witness(external));
     }
 }

@@ -68,7 +68,7 @@ impl<E: Executor> Engine<E> {
             total_fees: tip.total_fees,
             ..Header::default()
         };
-        let body = Results::default().encode_body(&header, &NO_CHANGES);
+        let body = Results::default().encode_body(&NO_CHANGES);
         header.record_hash = Hash::of(&body);
         let state = ShardState::from_converted_accounts(header, tip.position, accounts)?;
         let record = encode_record(state.final_header(), state.final_position(), &body);

@@ -37,10 +37,10 @@ impl BlockPlan {
         self.queue.list_master_heights()
     }
 
-    /// The value of [`Header::groups_hash`]. From protocol version 3 on, it `includes_contents`.
-    fn compute_groups_hash(&self, includes_contents: bool) -> Hash {
+    /// The value of [`Header::groups_hash`].
+    fn compute_groups_hash(&self) -> Hash {
         let mut hasher = StreamHasher::default();
-        self.queue.hash_groups(&mut hasher, includes_contents);
+        self.queue.hash_groups(&mut hasher);
         Schedule::finish_groups_hash(hasher, self.end_lt)
     }
 }
@@ -50,8 +50,6 @@ impl BlockPlan {
 pub struct Engine<E> {
     pub(crate) executor: E,
     pub(crate) epoch: u32,
-    pub(crate) has_v3_rules: bool,
-    pub(crate) has_v4_rules: bool,
     pub(crate) shard: ShardId,
     pub(crate) shard_count: u8,
     pub(crate) limits: Limits,
@@ -69,8 +67,6 @@ impl<E: Executor> Engine<E> {
             limits: executor.get_size_bounds().fit_limits(&config.limits),
             executor,
             epoch: config.epoch,
-            has_v3_rules: config.has_v3_rules(),
-            has_v4_rules: config.has_v4_rules(),
             shard,
             shard_count,
         }
@@ -108,7 +104,7 @@ impl<E: Executor> Engine<E> {
             externals.len(),
         )?;
         let mut externals_hasher = StreamHasher::default();
-        hash_externals::<E>(&mut externals_hasher, header.epoch, &externals);
+        hash_externals::<E>(&mut externals_hasher, &externals);
         check_field(
             "externals_hash",
             height,
@@ -200,7 +196,7 @@ impl<E: Executor> Engine<E> {
             "groups_hash",
             header.height,
             header.groups_hash,
-            plan.compute_groups_hash(self.has_v3_rules),
+            plan.compute_groups_hash(),
         )?;
         check_field(
             "position_hash",
@@ -252,12 +248,8 @@ impl<E: Executor> Engine<E> {
                 trailing: Schedule::default(),
             });
         }
-        let [leading, merged, trailing] = split_externals(
-            header.epoch,
-            &block.externals,
-            header.leading_external_count,
-        )?;
-        let external_work = (leading.iter().chain(merged))
+        let (leading, trailing) = split_externals(&block.externals, header.leading_external_count)?;
+        let external_work = (leading.iter())
             .map(|external| executor.declare_external(external).work)
             .fold(0, u64::saturating_add);
         let leading = plan_externals(executor, limits, leading, parent.end_lt.saturating_add(1));
@@ -268,11 +260,9 @@ impl<E: Executor> Engine<E> {
             position,
             queue,
             master_ref: header.master_ref,
-            queue_work: self.get_queue_work(header.get_inbound_work_budget(), external_work),
-            reserved_range_work: limits.get_reserved_range_work(header.get_inbound_work_budget()),
+            queue_work: self.get_queue_work(header.inbound_work_budget, external_work),
+            reserved_range_work: limits.get_reserved_range_work(header.inbound_work_budget),
             start_lt: leading.end_lt,
-            externals: merged,
-            has_v4_rules: self.has_v4_rules,
         })?;
         let trailing = plan_externals(executor, limits, trailing, plan.schedule.end_lt);
         Ok(BlockPlan {

@@ -59,10 +59,10 @@ impl EdgeCounts {
         }
     }
 
-    /// Writes the ended rules, and the edges that carried the most messages, heaviest first. With
-    /// `has_v4_rules`, up to half of the list is reserved for the bounce edges of congested accounts,
+    /// Writes the ended rules, and the edges that carried the most messages, heaviest first. Up to
+    /// half of the list is reserved for the bounce edges of congested accounts,
     /// because their throttle ends with the first header that omits them.
-    pub fn write_summary(self, progress: &mut Progress, has_v4_rules: bool) {
+    pub fn write_summary(self, progress: &mut Progress) {
         let ended_rules = AddressFilter::new(self.ended_accounts.into_iter());
         let displaced_count = (ended_rules.byte_count()).div_ceil(size_of::<ForwardingEdge>());
         let mut edges = Vec::from_iter(self.counts);
@@ -72,7 +72,7 @@ impl EdgeCounts {
         let edges = edges.into_iter().map(|(edge, _)| edge);
         let reserved_edges = BTreeSet::from_iter(
             (edges.clone())
-                .filter(|edge| has_v4_rules && edge.from == edge.to)
+                .filter(|edge| edge.from == edge.to)
                 .filter(|edge| progress.is_account_congested(&edge.from))
                 .take(max_count / 2),
         );

@@ -270,6 +270,22 @@ pub struct Outbox {
 }
 
 impl Outbox {
+    /// Calls `visit` with the destination and payload of each message of [`Executor::emit_external`].
+    pub fn visit_emissions<E: Executor>(
+        executor: &E,
+        external: &E::External,
+        outcome: u8,
+        mut visit: impl FnMut(Address, &[u8]),
+    ) {
+        let mut outbox = Self::default();
+        outbox.start_message(0, u8::MAX);
+        executor.emit_external(external, outcome, &mut outbox);
+        let mut reader = rubicon_types::ByteReader::new(&outbox.bytes);
+        while let Ok(message) = Message::read_from(&mut reader) {
+            visit(message.destination, message.payload);
+        }
+    }
+
     /// Starts the emissions of the message that runs at `lt`.
     #[inline]
     pub(crate) fn start_message(&mut self, lt: u64, max_emitted: u8) {

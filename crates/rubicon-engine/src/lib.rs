@@ -25,7 +25,6 @@ mod queue;
 mod record;
 mod state;
 mod trace;
-mod v1;
 mod workers;
 
 pub use application::{

@@ -1,23 +1,23 @@
 //! The commit record: everything about a block except its externals.
 //!
 //! ```text
-//! record  = version:u8(2) borsh(header) borsh(position) body
+//! record  = format:u8(5) borsh(header) borsh(position) body
 //! body    = run*                                       external_count externals, in input order
 //!           (outcome:u8 run_length:varint)*            internal_count outcomes, in execution order
 //!           emitted_length:varint message*             those that depend on an account, by lt
-//!           bounce_count:varint (source_shard:u8 lt:delta)*         absent in version 1; ascending
+//!           bounce_count:varint (source_shard:u8 lt:delta)*         ascending
 //!           changes                                    see state/changes.rs
 //! run     = length:varint outcome:u8 lt_step:varint fee:varint sequence_count:varint{length}
 //! ```
 //!
-//! `lt_step` is each external's distance from the previous one, or from 0. For version 1, see `v1.rs`.
+//! `lt_step` is each external's distance from the previous one, or from 0.
 
 use bytes::Bytes;
 use rubicon_types::{
     Bounce, BounceList, ByteReader, Charge, DecodeError, Hash, Header, Message, ProcessingPosition,
 };
 
-use crate::{BlockError, error::check_field, v1, varint};
+use crate::{BlockError, error::check_field, varint};
 
 /// The results of a block's messages, from which its diff and trace follow.
 #[derive(Clone, Debug, Default)]
@@ -33,24 +33,19 @@ pub(crate) struct Results {
 }
 
 impl Results {
-    /// Encodes the body of the record of the block with `header`.
-    pub fn encode_body(&self, header: &Header, changes: &[u8]) -> Vec<u8> {
+    /// Encodes the body of the record.
+    pub fn encode_body(&self, changes: &[u8]) -> Vec<u8> {
         let mut body = Vec::with_capacity(
             8 * self.external_lts.len() + self.emitted.len() + changes.len() + 16,
         );
-        match header.epoch {
-            v1::EPOCH => v1::write_externals(self, header, &mut body),
-            _ => self.write_externals(&mut body),
-        }
+        self.write_externals(&mut body);
         for &(outcome, run_length) in &self.internal_outcomes {
             body.push(outcome);
             varint::write(&mut body, run_length.into());
         }
         varint::write(&mut body, self.emitted.len() as u64);
         body.extend_from_slice(&self.emitted);
-        if header.epoch != v1::EPOCH {
-            self.write_bounces(&mut body);
-        }
+        self.write_bounces(&mut body);
         body.extend_from_slice(changes);
         body
     }
@@ -135,10 +130,7 @@ impl Results {
         header: &Header,
     ) -> Result<Self, DecodeError> {
         let mut results = Self::default();
-        match header.epoch {
-            v1::EPOCH => v1::read_externals(&mut results, header, reader)?,
-            _ => results.read_externals(reader, header.external_count)?,
-        }
+        results.read_externals(reader, header.external_count)?;
         let mut remaining_count = header.internal_count;
         while remaining_count > 0 {
             let outcome = reader.read_u8()?;
@@ -151,9 +143,7 @@ impl Results {
         while !framing.remaining().is_empty() {
             Message::read_from(&mut framing)?;
         }
-        if header.epoch != v1::EPOCH {
-            results.read_bounces(reader)?;
-        }
+        results.read_bounces(reader)?;
         Ok(results)
     }
 }
@@ -210,12 +200,17 @@ pub fn decode_record_header(record: &Bytes) -> Result<Header, BlockError> {
     Ok(Record::decode(record)?.header)
 }
 
-/// Reads the version, header and position with which records and snapshots start.
+/// Reads the format, header and position with which records and snapshots start.
 pub(crate) fn read_prefix(
     reader: &mut ByteReader<'_>,
     format_name: &str,
 ) -> Result<(Header, ProcessingPosition), BlockError> {
     let (header, position) = Header::read_prefix(reader, format_name)?;
+    if header.format.is_old() {
+        let format = u8::from(header.format);
+        let reason = format!("{format_name} has format {format}, which only earlier releases run");
+        return Err(DecodeError(reason).into());
+    }
     check_field(
         "position_hash",
         header.height,

@@ -15,6 +15,7 @@ use crate::{
     database::{Database, Row},
     error::Result,
     keys::{AccountIndex, Location, encode_index_key},
+    legacy,
     reader::{Order, Reader},
     tip::{Anchor, ShardTip},
 };
@@ -117,13 +118,11 @@ impl Reader<'_> {
         (encode_index_key(&prefix, location), encode(&balance).into())
     }
 
-    /// Makes `state` the anchor of its shard.
-    fn write_anchor(&self, state: &PaymentsState) {
-        let (header, snapshot) = (state.final_header(), state.capture_snapshot());
+    /// Makes the `balances` after the block with `header` the anchor of its shard.
+    fn write_anchor(&self, header: &Header, balances: Vec<(Address, u64)>) {
         let location = Location::after_block(header.height);
-        let rows = snapshot
-            .accounts()
-            .map(|(address, account)| self.create_balance_row(address, location, account.balance));
+        let rows = (balances.into_iter())
+            .map(|(address, balance)| self.create_balance_row(&address, location, balance));
         self.database
             .insert_rows(&self.database.index, rows.collect());
         let anchor = Anchor {
@@ -136,6 +135,21 @@ impl Reader<'_> {
                 .and_modify(|shard| shard.anchor = Some(anchor));
         });
     }
+}
+
+fn list_balances(state: &PaymentsState) -> Vec<(Address, u64)> {
+    (state.capture_snapshot().accounts())
+        .map(|(address, account)| (*address, account.balance))
+        .collect()
+}
+
+/// Each account's balance, if `snapshot` is the state after the block with `header`.
+fn decode_balances(snapshot: &[u8], header: &Header) -> Option<Vec<(Address, u64)>> {
+    if header.format.is_old() {
+        return legacy::decode_balances(snapshot, header);
+    }
+    let state = PaymentsState::from_snapshot(snapshot).ok()?;
+    (state.final_header() == header).then(|| list_balances(&state))
 }
 
 /// Whether `shard` has no valid anchor, or one in the older half of the retention window.
@@ -161,9 +175,8 @@ pub(crate) async fn write_opening_anchors(
             load_opening_state.clone(),
         );
         let job = database.run_job(move |reader| {
-            let state = load(shard).and_then(|bytes| PaymentsState::from_snapshot(&bytes).ok());
-            if let Some(state) = state.filter(|state| *state.final_header() == header) {
-                reader.write_anchor(&state);
+            if let Some(balances) = load(shard).and_then(|bytes| decode_balances(&bytes, &header)) {
+                reader.write_anchor(&header, balances);
             }
             Ok(())
         });
@@ -178,10 +191,15 @@ pub(crate) async fn maintain_anchors(database: &Arc<Database>, history: &History
     loop {
         tokio::time::sleep(ANCHOR_RETRY_DELAY).await;
         for header in select_anchors(database, history).await? {
-            match history.reader().restore_state(&header).await {
-                Ok(Some(state)) => {
+            let balances = match header.format.is_old() {
+                true => legacy::restore_balances(history.reader(), &header).await,
+                false => (history.reader().restore_state(&header).await)
+                    .map(|state| state.as_ref().map(list_balances)),
+            };
+            match balances {
+                Ok(Some(balances)) => {
                     let job = database.run_job(move |reader| {
-                        reader.write_anchor(&state);
+                        reader.write_anchor(&header, balances);
                         Ok(())
                     });
                     job.await?;

@@ -8,14 +8,14 @@ use rubicon_api::{
 };
 use rubicon_ledger::{SignedPayment, Verdict, decide_displaced, decide_payment};
 use rubicon_types::{
-    BounceList, CreditSet, Hash, SearchStep, SettlementSearch, ShardId, SourceBlock,
-    build_outcome_tree, encode, merkle,
+    BounceList, CreditSet, Hash, SearchStep, SettlementSearch, ShardId, SourceBlock, encode, merkle,
 };
 
 use crate::{
     IndexerError,
     error::Result,
     keys::{AccountIndex, BlockPart, Location, encode_block_prefix, encode_master_key},
+    legacy::build_outcome_tree,
     reader::{Execution, Order, Reader, require_row},
     rows::{BlockEntry, BlockHead, BlockRow, PAGE_LENGTH, SlotRow},
 };
@@ -147,14 +147,15 @@ impl Reader<'_> {
     fn prove_outcome(&mut self, execution: &Execution) -> Result<OutcomeEvidence> {
         let (block_id, input_index) = (execution.block.id, execution.input_index);
         let block = self.prove_header(block_id)?;
-        let (epoch, index_in_page) = (block.header.epoch, input_index % PAGE_LENGTH);
+        let index_in_page = input_index % PAGE_LENGTH;
         let page = self.read_payment_page(block_id, input_index)?;
         let leaves = page
             .iter()
-            .map(|row| Ok(row.to_leaf(epoch, &self.decode_payment(row)?)));
-        let leaves = leaves.collect::<Result<Vec<_>>>()?;
+            .map(|row| Ok(row.to_leaf(&self.decode_payment(row)?)));
+        let mut leaves = leaves.collect::<Result<Vec<_>>>()?;
+        let mut nodes =
+            build_outcome_tree(&block.header, &mut leaves).prove_leaves(&[index_in_page]);
         let leaf = leaves[index_in_page as usize];
-        let mut nodes = build_outcome_tree(epoch, leaves).prove_leaves(&[index_in_page]);
         if block.header.external_count > PAGE_LENGTH {
             let upper_tree = merkle::Tree::new(self.read_part(block_id, BlockPart::PageRoots)?);
             nodes.extend(upper_tree.prove_leaves(&[input_index / PAGE_LENGTH]));

@@ -41,6 +41,9 @@ pub(crate) async fn read_master_bytes(history: &History, height: u64) -> Result<
     let block = block.ok_or_else(|| describe_unarchived(&format!("master block {height}")))?;
     let describe_reduced =
         || describe_unarchived(&format!("the certificates of idle master block {height}"));
+    if let Some(old) = &block.old {
+        return Ok(old.bytes.clone());
+    }
     Ok(encode(block.full.as_ref().ok_or_else(describe_reduced)?).into())
 }
 
@@ -90,15 +93,13 @@ impl Export {
             false => (self.trace_block(header).await?)
                 .ok_or_else(|| describe_unarchived(&format!("{name} and all of its inputs")))?,
         };
-        let certified = master.full.as_ref().map(|full| &full.block.headers[index]);
+        let (certified_at_ms, signer_count) = master.get_certification(index).unwrap_or_default();
         let block = ExportedBlock {
             shard: self.shard.0.into(),
             height,
             master_height: master.summary.height,
-            certified_at_ms: certified.map_or(0, |certified| certified.certified_at_ms),
-            signer_count: certified.map_or(0, |certified| {
-                certified.certificate.signers().iter().count() as u32
-            }),
+            certified_at_ms,
+            signer_count,
             header: encode(header).into(),
             trace,
             finalized_at_ms: 0,
@@ -142,9 +143,7 @@ impl Export {
             .inbound
             .trace_block(&self.history, parent.as_ref(), &block)
             .await?;
-        let trace = trace.filter(|trace| {
-            matches!(block, LoadedBlock::Full(_)) || self.has_verified_inbound(trace)
-        });
+        let trace = trace.filter(|trace| !block.is_imported() || self.has_verified_inbound(trace));
         self.inbound.release_segments(&head);
         limit_caches(std::slice::from_mut(&mut self.inbound), MAX_CACHED_BYTES);
         charge_current_budget(self.inbound.count_bytes()).map_err(ClientError::from)?;

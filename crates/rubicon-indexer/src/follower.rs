@@ -3,7 +3,6 @@
 use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rubicon_ledger::Payments;
 use rubicon_types::{ShardId, TICK_MS, encode};
 
 use crate::{
@@ -252,7 +251,7 @@ impl ShardIndexer<'_> {
             block,
             trace,
             inbound: self.inbound.clone(),
-            first_executor: Payments::new(&self.history.reader().genesis().config),
+            genesis_fee: self.history.reader().genesis().config.fee,
         };
         self.database
             .run_job(move |reader| reader.write_block(&traced))

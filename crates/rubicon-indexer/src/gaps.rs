@@ -5,7 +5,7 @@ use std::{ops::RangeInclusive, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_archive::Result;
 
-use crate::{ArchiveReader, History, database::Database, tip::Tip, v1::read_imported_block};
+use crate::{ArchiveReader, History, database::Database, source::LoadedBlock, tip::Tip};
 
 /// How often the archive is asked for lost blocks.
 const RETRY_INTERVAL: Duration = Duration::from_secs(10);
@@ -101,9 +101,7 @@ async fn is_archived(reader: &ArchiveReader, master_height: u64) -> Result<bool>
         return Ok(false);
     };
     for header in &master.headers {
-        if reader.read_shard_block(header).await?.is_none()
-            && read_imported_block(reader, header).await?.is_none()
-        {
+        if LoadedBlock::read(reader, header).await?.is_none() {
             return Ok(false);
         }
     }

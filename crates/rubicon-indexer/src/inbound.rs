@@ -6,13 +6,16 @@ use std::{
 };
 
 use rubicon_engine::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
-use rubicon_ledger::{Payments, PaymentsBlock, PaymentsEngine};
-use rubicon_types::{BlockTrace, Hash, Message, QueueKey, ShardId, ShardSet};
+use rubicon_ledger::{Payments, PaymentsEngine};
+use rubicon_types::{
+    BlockTrace, DecodeError, EpochConfig, Hash, Message, QueueKey, ShardId, ShardSet,
+};
 use tokio::task::spawn_blocking;
 
 use crate::{
     IndexerError,
     error::Result,
+    legacy::{OldContent, OldInboundSlice},
     rows::BlockHead,
     source::{BlockSource, LoadedBlock, LoadedMasterBlock},
 };
@@ -21,6 +24,8 @@ use crate::{
 #[derive(Default)]
 pub(crate) struct InboundSegment {
     slices: Arc<Segment>,
+    /// The same slices for the planner of their version, if that is old.
+    old_slices: Vec<OldInboundSlice>,
     /// The non-empty references of the payments that emitted its credits, by payment id.
     references: HashMap<Hash, Box<[u8]>>,
 }
@@ -33,24 +38,34 @@ pub(crate) fn split_segments(
 ) -> Vec<InboundSegment> {
     let mut segments = Vec::from_iter(shards.iter().map(|shard| {
         let sources = loaded.master.headers.iter().zip(&loaded.blocks);
-        let slices = sources
-            .filter(|(header, _)| header.destinations.contains(shard))
-            .map(|(header, block)| {
-                let slice = block
-                    .as_ref()
-                    .and_then(|block| block.diff().get_slice(shard));
-                InboundSlice {
-                    source_shard: header.shard,
-                    source_height: header.height,
-                    content: slice
-                        .cloned()
-                        .map_or(SliceContent::Unknown, SliceContent::Messages),
-                }
+        let sources = sources.filter(|(header, _)| header.destinations.contains(shard));
+        let old_slices = (sources.clone())
+            .filter(|(header, _)| header.format.is_old())
+            .map(|(header, block)| OldInboundSlice {
+                source_shard: header.shard,
+                source_height: header.height,
+                slice: match block {
+                    Some(LoadedBlock::Old(block)) => {
+                        block.get_slices(shard).map(|(old, _)| old.clone())
+                    }
+                    _ => None,
+                },
             });
+        let slices = sources.map(|(header, block)| {
+            let slice = block.as_ref().and_then(|block| block.get_slice(shard));
+            InboundSlice {
+                source_shard: header.shard,
+                source_height: header.height,
+                content: slice
+                    .cloned()
+                    .map_or(SliceContent::Unknown, SliceContent::Messages),
+            }
+        });
         InboundSegment {
             slices: Arc::new(Segment {
                 slices: slices.collect(),
             }),
+            old_slices: old_slices.collect(),
             references: HashMap::new(),
         }
     }));
@@ -69,6 +84,18 @@ pub(crate) fn split_segments(
         }
     }
     segments
+}
+
+/// A block's trace cannot be derived from the cached segments and the known revisions.
+pub(crate) enum TraceError {
+    MissingSegment(u64),
+    Mismatch(String),
+}
+
+impl From<DecodeError> for TraceError {
+    fn from(error: DecodeError) -> Self {
+        Self::Mismatch(error.0)
+    }
 }
 
 /// A cache of one shard's segments, which loads those that a block needs. Cheap to clone.
@@ -166,74 +193,80 @@ impl Inbound {
         parent: Option<&Arc<BlockHead>>,
         block: &LoadedBlock,
     ) -> Result<Option<BlockTrace>> {
-        match (block, parent) {
-            (LoadedBlock::Imported(block), _) => {
-                for &master_height in &block.source_master_heights {
-                    self.load_segment(source, master_height).await?;
-                }
-                Ok(Some(block.trace.clone()))
+        if let LoadedBlock::Old(old) = block
+            && let OldContent::Trace {
+                trace,
+                source_master_heights,
+            } = &old.content
+        {
+            for &master_height in source_master_heights {
+                self.load_segment(source, master_height).await?;
             }
-            (LoadedBlock::Full(block), _)
-                if block.header.external_count == 0 && block.header.internal_count == 0 =>
-            {
-                let bytes = block.header.encode_prefix(&block.position);
-                BlockTrace::decode(bytes.into())
-                    .map(Some)
-                    .map_err(IndexerError::new_invalid_block)
-            }
-            (LoadedBlock::Full(block), Some(parent)) => {
-                self.replan_block(source, parent, block).await
-            }
-            (LoadedBlock::Full(_), None) => Ok(None),
+            return Ok(Some(BlockTrace::clone(trace)));
         }
-    }
-
-    async fn replan_block(
-        &mut self,
-        source: &impl BlockSource,
-        parent: &Arc<BlockHead>,
-        block: &Arc<PaymentsBlock>,
-    ) -> Result<Option<BlockTrace>> {
+        let head = block.to_head();
+        if head.header.external_count == 0 && head.header.internal_count == 0 {
+            let bytes = head.header.encode_prefix(&head.position);
+            return (BlockTrace::decode(bytes.into()).map(Some))
+                .map_err(IndexerError::new_invalid_block);
+        }
+        let Some(parent) = parent else {
+            return Ok(None);
+        };
         let epoch = source
             .reader()
             .verifier()
-            .get_epoch(block.header.epoch)
+            .get_epoch(head.header.epoch)
             .expect("its master block was verified");
         // The header commits to all that a revision can change in a plan. So the known revisions
         // are tried first, and newer ones are read only after a mismatch.
         let (mut state, master_ref) = (source.get_revision_state(), parent.header.master_ref);
         loop {
-            let mut queue = InboundQueue::new();
-            for (&master_height, segment) in &self.segments {
-                if let Some(segment) = segment {
-                    queue.insert(master_height, segment.slices.clone());
-                }
-            }
             let revised = (state.as_ref())
                 .map(|state| state.revisions.revise_config(&epoch.config, master_ref));
-            let config = &revised.unwrap_or_else(|| epoch.config.to_unrevised_config());
-            let engine = PaymentsEngine::new(Payments::new(config), self.shard, config);
-            let (parent, block) = (parent.clone(), block.clone());
-            let trace = move || {
-                Ok(BlockTrace::decode(engine.trace_block(
-                    &parent.header,
-                    &parent.position,
-                    &block,
-                    &queue,
-                )?)?)
-            };
-            match spawn_blocking(trace).await? {
+            let config = revised.unwrap_or_else(|| epoch.config.to_unrevised_config());
+            let (inbound, parent, block) = (self.clone(), parent.clone(), block.clone());
+            match spawn_blocking(move || inbound.replan_block(&config, &parent, &block)).await? {
                 Ok(trace) => return Ok(Some(trace)),
-                Err(BlockError::Plan(PlanError::Missing(input))) => {
-                    if !self.load_segment(source, input.get_master_height()).await? {
+                Err(TraceError::MissingSegment(master_height)) => {
+                    if !self.load_segment(source, master_height).await? {
                         return Ok(None);
                     }
                 }
                 Err(_) if state.as_ref().is_none_or(|state| state.height < master_ref) => {
                     state = Some(source.load_revision_state(master_ref).await?);
                 }
-                Err(error) => return Err(IndexerError::new_invalid_block(error)),
+                Err(TraceError::Mismatch(reason)) => {
+                    return Err(IndexerError::new_invalid_block(reason));
+                }
             }
+        }
+    }
+
+    fn replan_block(
+        &self,
+        config: &EpochConfig,
+        parent: &BlockHead,
+        block: &LoadedBlock,
+    ) -> Result<BlockTrace, TraceError> {
+        let segments = (self.segments.iter())
+            .filter_map(|(&master_height, segment)| Some((master_height, segment.as_deref()?)));
+        let block = match block {
+            LoadedBlock::Full(block) => block,
+            LoadedBlock::Old(block) => {
+                let queue = segments.map(|(height, segment)| (height, segment.old_slices.clone()));
+                return block.trace_block(config, parent, &queue.collect());
+            }
+        };
+        let mut queue = InboundQueue::new();
+        segments.for_each(|(height, segment)| queue.insert(height, segment.slices.clone()));
+        let engine = PaymentsEngine::new(Payments::new(config), self.shard, config);
+        match engine.trace_block(&parent.header, &parent.position, block, &queue) {
+            Ok(bytes) => Ok(BlockTrace::decode(bytes)?),
+            Err(BlockError::Plan(PlanError::Missing(input))) => {
+                Err(TraceError::MissingSegment(input.get_master_height()))
+            }
+            Err(error) => Err(TraceError::Mismatch(error.to_string())),
         }
     }
 }

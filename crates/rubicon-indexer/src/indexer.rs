@@ -27,11 +27,11 @@ use crate::{
     follower::{Exit, follow_chain},
     fork::ForkGuard,
     gaps::{count_incomplete_heights, wait_for_restored_block},
+    legacy,
     offline::{CHECKPOINT_REQUEST_FILE, INDEX_DIRECTORY, LOCK_FILE, list_generations},
     references::MISSING_REFERENCES_MESSAGE,
     service::Limits,
     tip::Tip,
-    v1,
 };
 
 /// How often a halted indexer looks for a recovery.
@@ -177,7 +177,7 @@ impl Indexer {
         let mut shutdown = std::pin::pin!(shutdown.fuse());
         tokio::select! {
             () = &mut shutdown => return Ok(()),
-            result = v1::migrate_history(&config.data_directory, history.reader()) => result?,
+            result = legacy::migrate_history(&config.data_directory, history.reader()) => result?,
         }
         // The last checkpoint can find damage, after `shutdown` has completed.
         while !shutdown.is_terminated() {

@@ -2,12 +2,10 @@
 
 use borsh::BorshSerialize;
 use rubicon_api::proto::EntryKind;
-use rubicon_ledger::{
-    Counter, ExecutedMessage, Outcome, Payments, SignedPayment, Transfer, TransferKind,
-};
+use rubicon_ledger::{Counter, ExecutedMessage, Outcome, Transfer, TransferKind};
 use rubicon_types::{
     Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
-    build_outcome_tree, encode,
+    encode,
 };
 
 use crate::{
@@ -19,6 +17,7 @@ use crate::{
         AccountIndex, BlockPart, Location, MAX_ORDINAL, encode_block_prefix, encode_content_key,
         encode_index_key, encode_payment_key,
     },
+    legacy,
     reader::Reader,
     references::{UNKNOWN_REFERENCE, create_reference_row},
     rows::{
@@ -26,7 +25,6 @@ use crate::{
         StoredPayment, StoredTransfer, compute_page_roots,
     },
     source::LoadedBlock,
-    v1,
 };
 
 /// A block to store, with everything that its rows depend on.
@@ -35,8 +33,8 @@ pub(crate) struct TracedBlock {
     pub block: LoadedBlock,
     pub trace: BlockTrace,
     pub inbound: Inbound,
-    /// The executor of the chain's first epoch.
-    pub first_executor: Payments,
+    /// The fee under protocol version 1, whose blocks do not record it.
+    pub genesis_fee: u64,
 }
 
 impl Reader<'_> {
@@ -170,12 +168,7 @@ impl BlockWriter<'_, '_> {
             &self.traced.trace.header,
             &self.traced.block.payments()[input_index],
         );
-        let charge = match header.epoch {
-            rubicon_types::v1::EPOCH => {
-                v1::derive_charge(&self.traced.first_executor, payment, outcome)
-            }
-            _ => message.charge,
-        };
+        let charge = legacy::get_charge(self.traced.genesis_fee, header, message, payment);
         if outcome.consumes_sequence() {
             let executed = ExecutedMessage::Payment {
                 payment,
@@ -282,13 +275,9 @@ impl BlockWriter<'_, '_> {
         content.extend(encode_pages(id, BlockPart::Messages, &self.messages));
         content.extend(encode_pages(id, BlockPart::Payments, &payments));
         if header.external_count > PAGE_LENGTH {
-            let to_leaf = |(row, payment): (&StoredPayment<'_>, &SignedPayment)| {
-                row.to_leaf(header.epoch, payment)
-            };
-            let tree = build_outcome_tree(
-                header.epoch,
-                payments.iter().zip(block.payments()).map(to_leaf),
-            );
+            let rows = payments.iter().zip(block.payments());
+            let mut leaves = Vec::from_iter(rows.map(|(row, payment)| row.to_leaf(payment)));
+            let tree = legacy::build_outcome_tree(header, &mut leaves);
             content.push(create_row(
                 BlockPart::PageRoots,
                 encode(&compute_page_roots(tree.leaves())),

@@ -16,7 +16,7 @@
 //! | `scan`, `message_rows` | List executed messages from the archive alone |
 //! | `offline`, `master_blocks` | Show a recovery what the index holds |
 //! | `service` | The gRPC calls |
-//! | `v1` | Moves the history of a 0.3.0 indexer to the archive |
+//! | `legacy` | Reads the blocks of earlier protocol versions, and moves the history of a 0.3.0 indexer to the archive |
 
 mod balances;
 mod checkpoints;
@@ -34,6 +34,7 @@ mod inbound;
 mod indexer;
 mod ingest;
 mod keys;
+mod legacy;
 mod master_blocks;
 mod message_rows;
 mod offline;
@@ -48,7 +49,6 @@ mod source;
 mod statement;
 mod tip;
 mod trace;
-mod v1;
 
 pub use error::IndexerError;
 pub use indexer::{Indexer, IndexerConfig};

@@ -5,12 +5,12 @@
     clippy::match_wildcard_for_single_variants
 )]
 
-use rubicon_ledger::{BalanceKind, Outcome, Payments, SignedPayment, Transfer, TransferKind};
+use rubicon_ledger::{BalanceKind, Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
     Address, BlockTrace, Genesis, Hash, Header, Message, TraceEvent, TracedSource,
 };
 
-use crate::{IndexerError, error::Result, inbound::Inbound, source::LoadedBlock, v1};
+use crate::{IndexerError, error::Result, inbound::Inbound, legacy, source::LoadedBlock};
 
 /// The rows of one block, in execution order.
 pub struct BlockMessages {
@@ -48,7 +48,6 @@ pub(crate) fn list_messages(
     trace: &BlockTrace,
     inbound: &Inbound,
 ) -> Result<BlockMessages> {
-    let first_executor = Payments::new(&genesis.config);
     let (mut rows, mut is_complete, mut account) = (Vec::new(), true, Address::default());
     for event in trace.events() {
         let message = match event.map_err(IndexerError::new_invalid_block)? {
@@ -64,12 +63,8 @@ pub(crate) fn list_messages(
         match message.source {
             TracedSource::External { input_index, .. } => {
                 let payment = &block.payments()[input_index as usize];
-                let charge = match trace.header.epoch {
-                    rubicon_types::v1::EPOCH => {
-                        v1::derive_charge(&first_executor, payment, outcome)
-                    }
-                    _ => message.charge,
-                };
+                let charge =
+                    legacy::get_charge(genesis.config.fee, &trace.header, &message, payment);
                 rows.extend(list_payment_rows(payment, outcome, charge.fee));
             }
             TracedSource::Internal {

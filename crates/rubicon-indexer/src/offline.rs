@@ -58,7 +58,9 @@ impl IndexSnapshot {
 
     /// Whether `data_directory` has a database of release 0.3.0, which [`Self::open`] does not read.
     pub fn has_unmigrated_history(data_directory: &Path) -> bool {
-        data_directory.join(crate::v1::HISTORY_DIRECTORY).is_dir()
+        data_directory
+            .join(crate::legacy::HISTORY_DIRECTORY)
+            .is_dir()
     }
 
     /// The evidence of a fork in `data_directory`, if there is any. Adds its epoch starts to `verifier`.

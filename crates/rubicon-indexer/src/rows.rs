@@ -139,9 +139,9 @@ pub(crate) struct StoredPayment<'a> {
 }
 
 impl StoredPayment<'_> {
-    /// The leaf of this row, whose bytes are `payment`, in a block of `epoch`.
-    pub fn to_leaf(&self, epoch: u32, payment: &SignedPayment) -> OutcomeLeaf {
-        payment.to_leaf(epoch, self.lt, self.outcome.into(), self.charge)
+    /// The leaf of this row, whose bytes are `payment`.
+    pub fn to_leaf(&self, payment: &SignedPayment) -> OutcomeLeaf {
+        payment.to_leaf(self.lt, self.outcome.into(), self.charge)
     }
 }
 

@@ -2,8 +2,8 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use rubicon_archive::ArchivedMasterBlock;
-use rubicon_master::{BlockSummary, MasterState};
+use rubicon_archive::{ArchivedMasterBlock, StateSummary};
+use rubicon_master::BlockSummary;
 use rubicon_types::{Header, ShardId, ShardSet};
 
 use crate::{
@@ -18,7 +18,7 @@ use crate::{
 /// Unlike a `History`, it returns each error instead of retrying.
 struct ArchiveSource {
     reader: ArchiveReader,
-    latest_state: Option<Arc<MasterState>>,
+    latest_state: Option<Arc<StateSummary>>,
 }
 
 impl BlockSource for ArchiveSource {
@@ -31,23 +31,14 @@ impl BlockSource for ArchiveSource {
     }
 
     async fn load_block(&self, header: &Header) -> Result<Option<LoadedBlock>> {
-        Ok(
-            match crate::v1::read_imported_block(&self.reader, header).await? {
-                Some(block) => Some(LoadedBlock::Imported(Arc::new(block))),
-                None => self
-                    .reader
-                    .read_shard_block(header)
-                    .await?
-                    .map(LoadedBlock::Full),
-            },
-        )
+        Ok(LoadedBlock::read(&self.reader, header).await?)
     }
 
-    fn get_revision_state(&self) -> Option<Arc<MasterState>> {
+    fn get_revision_state(&self) -> Option<Arc<StateSummary>> {
         self.latest_state.clone()
     }
 
-    async fn load_revision_state(&self, min_height: u64) -> Result<Arc<MasterState>> {
+    async fn load_revision_state(&self, min_height: u64) -> Result<Arc<StateSummary>> {
         Err(IndexerError::new_invalid_block(format!(
             "the archive has no master state at or above height {min_height}"
         )))
@@ -78,10 +69,7 @@ impl ArchiveScanner {
         let progress = reader.read_progress().await?;
         let archived_heights = shards.iter().map(|shard| progress[shard.index()]);
         let last_master_height = archived_heights.min().unwrap_or(0);
-        let latest_state = reader
-            .read_checkpoint(u64::MAX)
-            .await?
-            .map(|(_, state)| state);
+        let latest_state = read_state(&reader, progress.into_iter().max().unwrap_or(0)).await?;
         let source = ArchiveSource {
             reader,
             latest_state,
@@ -165,9 +153,9 @@ impl ArchiveScanner {
         let is_fork = match next.height == previous.height + 1 {
             true => next.parent_hash != previous.hash(),
             false => {
-                let checkpoint = self.source.reader.find_checkpoint(previous.height).await?;
+                let checkpoint = read_state(&self.source.reader, previous.height).await?;
                 (checkpoint.zip(self.source.latest_state.as_ref())).is_some_and(
-                    |((_, state), latest)| {
+                    |(state, latest)| {
                         let max_height = state.height.min(latest.height);
                         latest
                             .outages
@@ -191,6 +179,15 @@ impl ArchiveScanner {
         (self.shards.iter().zip(&self.shard_scanners))
             .flat_map(|(shard, scanner)| scanner.gaps.iter().map(move |gap| (shard, gap)))
     }
+}
+
+/// The newest master state up to about `max_height`. An old one is not verified; the headers commit to
+/// all that its revisions change.
+async fn read_state(reader: &ArchiveReader, max_height: u64) -> Result<Option<Arc<StateSummary>>> {
+    Ok(match reader.find_checkpoint(max_height).await? {
+        Some((_, state)) => Some(Arc::new((&*state).into())),
+        None => reader.read_state_summary(max_height).await?,
+    })
 }
 
 /// The master height from which the blocks after block `height` are listed, and that block's head.

@@ -3,12 +3,16 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
-use rubicon_archive::ArchivedMasterBlock;
+use rubicon_archive::{ArchivedMasterBlock, StateSummary};
 use rubicon_ledger::{PaymentsBlock, SignedPayment};
-use rubicon_master::MasterState;
-use rubicon_types::{Header, QueueDiff};
+use rubicon_types::{Header, ShardId, Slice};
 
-use crate::{ArchiveReader, History, error::Result, rows::BlockHead, v1};
+use crate::{
+    ArchiveReader, History,
+    error::Result,
+    legacy::{OldBlock, OldContent},
+    rows::BlockHead,
+};
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
@@ -24,12 +28,12 @@ pub(crate) trait BlockSource: Sync {
         header: &Header,
     ) -> impl Future<Output = Result<Option<LoadedBlock>>> + Send;
     /// The cached master state, whose revisions may be incomplete.
-    fn get_revision_state(&self) -> Option<Arc<MasterState>>;
+    fn get_revision_state(&self) -> Option<Arc<StateSummary>>;
     /// A master state that lists every revision up to `min_height`.
     fn load_revision_state(
         &self,
         min_height: u64,
-    ) -> impl Future<Output = Result<Arc<MasterState>>> + Send;
+    ) -> impl Future<Output = Result<Arc<StateSummary>>> + Send;
 }
 
 impl BlockSource for History {
@@ -45,12 +49,15 @@ impl BlockSource for History {
         Ok(LoadedBlock::load(self, header).await)
     }
 
-    fn get_revision_state(&self) -> Option<Arc<MasterState>> {
-        History::get_revision_state(self)
+    fn get_revision_state(&self) -> Option<Arc<StateSummary>> {
+        Some(Arc::new(
+            History::get_revision_state(self).as_deref()?.into(),
+        ))
     }
 
-    async fn load_revision_state(&self, min_height: u64) -> Result<Arc<MasterState>> {
-        Ok(History::load_revision_state(self, min_height).await)
+    async fn load_revision_state(&self, min_height: u64) -> Result<Arc<StateSummary>> {
+        let state = History::load_revision_state(self, min_height).await;
+        Ok(Arc::new((&*state).into()))
     }
 }
 
@@ -58,38 +65,57 @@ impl BlockSource for History {
 #[derive(Clone)]
 pub(crate) enum LoadedBlock {
     Full(Arc<PaymentsBlock>),
-    Imported(Arc<v1::ImportedBlock>),
+    Old(Arc<OldBlock>),
 }
 
 impl LoadedBlock {
     /// The block with the final `header`, unless it is lost.
     pub async fn load(history: &History, header: &Header) -> Option<Self> {
-        match retry_archive(|| v1::read_imported_block(history.reader(), header)).await {
-            Some(block) => Some(Self::Imported(Arc::new(block))),
-            None => history.fetch_shard_block(header).await.map(Self::Full),
+        match header.format.is_old() {
+            true => retry_archive(|| Self::read(history.reader(), header)).await,
+            false => history.fetch_shard_block(header).await.map(Self::Full),
         }
     }
 
+    /// The block with the final `header`, if the archive has it.
+    pub async fn read(
+        reader: &ArchiveReader,
+        header: &Header,
+    ) -> rubicon_archive::Result<Option<Self>> {
+        Ok(match header.format.is_old() {
+            true => (OldBlock::read(reader, header).await?).map(|block| Self::Old(Arc::new(block))),
+            false => reader.read_shard_block(header).await?.map(Self::Full),
+        })
+    }
+
+    /// Whether only the block's trace is left, so that its inbound messages are not verified.
+    pub fn is_imported(&self) -> bool {
+        matches!(self, Self::Old(block) if matches!(block.content, OldContent::Trace { .. }))
+    }
+
     pub fn to_head(&self) -> Arc<BlockHead> {
-        let (header, position) = match self {
-            Self::Full(block) => (block.header.clone(), block.position.clone()),
-            Self::Imported(block) => (block.trace.header.clone(), block.trace.position.clone()),
-        };
-        Arc::new(BlockHead { header, position })
+        match self {
+            Self::Full(block) => Arc::new(BlockHead {
+                header: block.header.clone(),
+                position: block.position.clone(),
+            }),
+            Self::Old(block) => block.head.clone(),
+        }
     }
 
     /// In input order.
     pub fn payments(&self) -> &[SignedPayment] {
         match self {
             Self::Full(block) => &block.externals,
-            Self::Imported(block) => &block.payments,
+            Self::Old(block) => &block.payments,
         }
     }
 
-    pub fn diff(&self) -> &QueueDiff {
+    /// The slice for `destination`, unless it is empty.
+    pub fn get_slice(&self, destination: ShardId) -> Option<&Slice> {
         match self {
-            Self::Full(block) => &block.diff,
-            Self::Imported(block) => &block.diff,
+            Self::Full(block) => block.diff.get_slice(destination),
+            Self::Old(block) => Some(block.get_slices(destination)?.1),
         }
     }
 }

@@ -1,9 +1,9 @@
-//! Checks how a trace groups its payments. From protocol version 2 on, no header commits to that, but the
+//! Checks how a trace groups its payments. No header commits to that, but the
 //! payments determine it. The rule is the planner's, on which clients do not depend.
 
 use std::collections::{HashMap, VecDeque};
 
-use rubicon_types::{BlockTrace, DecodeError, EpochConfig, TraceEvent, TracedSource, v1};
+use rubicon_types::{BlockTrace, DecodeError, EpochConfig, TraceEvent, TracedSource};
 
 use crate::{SignedPayment, declare_work};
 
@@ -17,9 +17,6 @@ pub fn verify_external_groups(
     payments: &[SignedPayment],
     config: &EpochConfig,
 ) -> Result<(), DecodeError> {
-    if trace.header.epoch == v1::EPOCH {
-        return Ok(());
-    }
     let (mut placements, mut starts) = (Vec::with_capacity(payments.len()), (false, false));
     for event in trace.events() {
         match event? {

@@ -36,7 +36,6 @@ mod signatures;
 mod test_accounts;
 mod trace;
 mod transfer;
-mod unproved_credits;
 mod verdict;
 mod verified_trace;
 
@@ -67,7 +66,6 @@ pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};
 pub use test_accounts::{TestAccounts, TestSigner, find_public_key};
 pub use trace::{create_outcome_leaf, list_bounces};
 pub use transfer::{FULL_SHARE_BASIS_POINTS, Transfer, TransferKind};
-pub use unproved_credits::UnprovedCredits;
 pub use verdict::{Verdict, decide_displaced, decide_payment, is_expired_unused};
 pub use verified_trace::{VerifiedTrace, verify_trace};
 

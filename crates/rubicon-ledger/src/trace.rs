@@ -2,37 +2,30 @@
 
 use rubicon_types::{
     BlockTrace, Bounce, BounceList, Charge, DecodeError, OutcomeLeaf, TraceEvent, TracedMessage,
-    TracedSource, v1,
+    TracedSource,
 };
 
 use crate::{Outcome, SignedPayment};
 
 impl SignedPayment {
-    /// The leaf of this payment's execution at logical time `lt`, in a block of `epoch`.
+    /// The leaf of this payment's execution at logical time `lt`.
     #[inline]
-    pub fn to_leaf(&self, epoch: u32, lt: u64, outcome: u8, charge: Charge) -> OutcomeLeaf {
+    pub fn to_leaf(&self, lt: u64, outcome: u8, charge: Charge) -> OutcomeLeaf {
         let (id, sender, sequence) = (*self.id(), self.sequence_owner(), self.sequence());
-        OutcomeLeaf::new(epoch, id, sender, sequence, lt, outcome, charge)
+        OutcomeLeaf::new(id, sender, sequence, lt, outcome, charge)
     }
 }
 
-/// The leaf of the external `message`, which is `payment`, in a block of `epoch`.
+/// The leaf of the external `message`, which is `payment`.
 #[inline]
-pub fn create_outcome_leaf(
-    message: &TracedMessage<'_>,
-    epoch: u32,
-    payment: &SignedPayment,
-) -> OutcomeLeaf {
-    payment.to_leaf(epoch, message.lt, message.outcome, message.charge)
+pub fn create_outcome_leaf(message: &TracedMessage<'_>, payment: &SignedPayment) -> OutcomeLeaf {
+    payment.to_leaf(message.lt, message.outcome, message.charge)
 }
 
-/// The bounces of a payments block. Empty in epoch 0, whose headers commit to none.
+/// The bounces of a payments block.
 pub fn list_bounces(trace: &BlockTrace) -> Result<BounceList, DecodeError> {
     let mut bounces = Vec::new();
-    for event in trace
-        .events()
-        .take_while(|_| trace.header.epoch != v1::EPOCH)
-    {
+    for event in trace.events() {
         if let TraceEvent::Message(message) = event?
             && let TracedSource::Internal {
                 key, emitted_lt, ..

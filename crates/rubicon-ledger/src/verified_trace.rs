@@ -1,22 +1,16 @@
 //! Checks a trace against its final header.
 //!
 //! The header commits to the externals, their outcomes, the plan and the emitted messages. Logical
-//! times and internal outcomes follow from those. Before protocol version 3 it does not commit to the
-//! content of inbound messages, so a reader compares each with the block that emitted it.
-
-use std::collections::{BTreeMap, BTreeSet};
+//! times and internal outcomes follow from those.
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
 use rubicon_types::{
     BlockTrace, DecodeError, Hash, Header, Message, QueueDiff, ShardId, SliceBuilder, TraceEvent,
-    TracedMessage, TracedSource, build_outcome_tree, v1,
+    TracedMessage, TracedSource, build_outcome_tree,
 };
 
-use crate::{
-    Outcome, SignedPayment, Transfer, TransferKind, UnprovedCredits, create_outcome_leaf,
-    list_bounces, unproved_credits::collect_credits,
-};
+use crate::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf, list_bounces};
 
 /// The size of a trace's shortest message event, without its payment.
 const MIN_MESSAGE_BYTES: usize = 20;
@@ -27,13 +21,6 @@ pub struct VerifiedTrace {
     pub trace: BlockTrace,
     /// In input order.
     pub payments: Vec<SignedPayment>,
-    /// The emitted messages.
-    pub diff: QueueDiff,
-    /// The master heights of the segments from which it executed messages.
-    pub source_master_heights: BTreeSet<u64>,
-    /// The inbound messages whose content the header does not commit to, by source shard and height.
-    /// It is empty from protocol version 3 on.
-    pub unproved_credits: BTreeMap<(ShardId, u64), UnprovedCredits>,
 }
 
 fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
@@ -42,8 +29,8 @@ fn check(is_valid: bool, field: &str) -> Result<(), DecodeError> {
         .ok_or_else(|| DecodeError(format!("the trace does not match the header's {field}")))
 }
 
-/// Checks the encoded trace `bytes` against the final `header`. After epoch 0 it cannot check how
-/// externals are divided into groups, nor the [`VerifiedTrace::unproved_credits`].
+/// Checks the encoded trace `bytes` against the final `header`, which must not have an old format.
+/// [`verify_external_groups`](crate::verify_external_groups) checks how externals are divided into groups.
 pub fn verify_trace(
     bytes: Bytes,
     header: &Header,
@@ -51,41 +38,25 @@ pub fn verify_trace(
     shard_count: u8,
 ) -> Result<VerifiedTrace, DecodeError> {
     let trace = BlockTrace::decode(bytes)?;
+    check(!header.format.is_old(), "format")?;
     check(trace.header == *header, "hash")?;
     check(
         trace.position.hash() == header.position_hash,
         "position_hash",
     )?;
-    // The two encodings have different tags, so only that of the block's version can match.
-    let (messages, unproved_credits) = match list_messages(&trace, true) {
-        Ok(messages) => (messages, BTreeMap::new()),
-        Err(_) => (list_messages(&trace, false)?, collect_credits(&trace)?),
-    };
+    let messages = list_messages(&trace)?;
     check(
         list_bounces(&trace)?.root() == header.bounces_root,
         "bounces_root",
     )?;
     let payments = decode_payments(&trace, &messages, chain_id)?;
     check_results(header, &messages, &payments)?;
-    let source_master_heights = messages.iter().filter_map(|message| match message.source {
-        TracedSource::Internal { key, .. } => Some(key.master_height),
-        TracedSource::External { .. } => None,
-    });
-    Ok(VerifiedTrace {
-        diff: check_diff(header, &messages, shard_count)?,
-        source_master_heights: source_master_heights.collect(),
-        unproved_credits,
-        payments,
-        trace,
-    })
+    check_diff(header, &messages, shard_count)?;
+    Ok(VerifiedTrace { trace, payments })
 }
 
 /// Returns the messages in logical-time order, and checks their phases, slots and `groups_hash`.
-/// From protocol version 3 on, that hash `includes_contents` of the inbound messages.
-fn list_messages(
-    trace: &BlockTrace,
-    includes_contents: bool,
-) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
+fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeError> {
     fn append(plan: &mut Vec<u8>, value: impl BorshSerialize) {
         value
             .serialize(plan)
@@ -103,12 +74,8 @@ fn list_messages(
         Vec::with_capacity(message_count),
         Vec::with_capacity(message_count * 128),
     );
-    let has_phases = header.epoch != v1::EPOCH;
     let queue_start = header.leading_external_count as usize;
-    let hashed_indexes = match has_phases {
-        true => queue_start..queue_start + header.internal_count as usize,
-        false => 0..message_count,
-    };
+    let hashed_indexes = queue_start..queue_start + header.internal_count as usize;
     let (mut previous_event, mut account) = (None, None);
     for event in trace.events() {
         let event = event?;
@@ -149,11 +116,10 @@ fn list_messages(
                         key,
                         emitted_lt,
                         payload,
-                    } if includes_contents => {
+                    } => {
                         append(&mut plan, (4u8, key, emitted_lt, payload.len() as u8));
                         plan.extend_from_slice(payload);
                     }
-                    TracedSource::Internal { key, .. } => append(&mut plan, (3u8, key)),
                 }
                 messages.push(traced);
             }
@@ -167,11 +133,9 @@ fn list_messages(
         messages.len() == message_count && Hash::of(&plan) == header.groups_hash,
         "groups_hash",
     )?;
-    if has_phases {
-        let get_lt = |traced: &TracedMessage<'_>| traced.lt;
-        messages[..hashed_indexes.start].sort_unstable_by_key(get_lt);
-        messages[hashed_indexes.end..].sort_unstable_by_key(get_lt);
-    }
+    let get_lt = |traced: &TracedMessage<'_>| traced.lt;
+    messages[..hashed_indexes.start].sort_unstable_by_key(get_lt);
+    messages[hashed_indexes.end..].sort_unstable_by_key(get_lt);
     Ok(messages)
 }
 
@@ -196,20 +160,17 @@ fn decode_payments(
         Result::from_iter(SignedPayment::decode_many(chain_id, encodings.collect()))?;
     let mut hashed = Vec::new();
     for payment in &payments {
-        hashed.extend_from_slice(match header.epoch {
-            v1::EPOCH => payment.as_bytes(),
-            _ => payment.signatures().as_flattened(),
-        });
+        hashed.extend_from_slice(payment.signatures().as_flattened());
     }
     check(Hash::of(&hashed) == header.externals_hash, "externals_hash")?;
     let mut leaves = Vec::with_capacity(payments.len());
     for ((.., traced), payment) in std::iter::zip(&externals, &payments) {
-        let leaf = create_outcome_leaf(traced, header.epoch, payment);
+        let leaf = create_outcome_leaf(traced, payment);
         check(leaf.to_charge() == traced.charge, "outcomes_root")?;
         leaves.push(leaf);
     }
     check(
-        build_outcome_tree(header.epoch, leaves).root() == header.outcomes_root,
+        build_outcome_tree(leaves).root() == header.outcomes_root,
         "outcomes_root",
     )?;
     Ok(payments)
@@ -268,7 +229,7 @@ fn check_diff(
     header: &Header,
     messages: &[TracedMessage<'_>],
     shard_count: u8,
-) -> Result<QueueDiff, DecodeError> {
+) -> Result<(), DecodeError> {
     let mut buckets = vec![Vec::new(); shard_count.into()];
     for emitted in messages.iter().flat_map(TracedMessage::emitted) {
         buckets[emitted.destination.shard(shard_count).index()].push(emitted);
@@ -289,8 +250,7 @@ fn check_diff(
     check(
         (diff.root(), diff.destinations()) == (header.diff_root, header.destinations),
         "diff_root",
-    )?;
-    Ok(diff)
+    )
 }
 
 #[cfg(test)]
@@ -311,7 +271,7 @@ mod tests {
                 position_hash: position.hash(),
                 ..Header::default()
             };
-            let bytes = encode(&(2u8, &header, &position)).into();
+            let bytes = encode(&(5u8, &header, &position)).into();
             let error = verify_trace(bytes, &header, &Hash::ZERO, 1).err().unwrap();
             assert!(error.0.contains("message counts"), "{error}");
         }

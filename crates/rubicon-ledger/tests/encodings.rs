@@ -43,10 +43,11 @@ fn create_slice(destinations: &[u8]) -> Slice {
     builder.finish()
 }
 
-fn create_trace(epoch: u32) -> Bytes {
+fn create_trace(format: BlockFormat) -> Bytes {
     let mut writer = TraceWriter::new(
         &Header {
-            epoch,
+            format,
+            epoch: u32::from(format != BlockFormat::V1),
             ..Header::default()
         },
         &ProcessingPosition::default(),
@@ -97,9 +98,13 @@ fn encodings_match_their_golden_hashes() {
             (ShardId(9), create_slice(&[4])),
         ])
         .root(),
-        Header::genesis(ShardId(3), Hash([1; 32]), 8).hash(),
-        Hash::of(&create_trace(v1::EPOCH)),
-        Hash::of(&create_trace(1)),
+        Header {
+            format: BlockFormat::V1,
+            ..Header::genesis(ShardId(3), Hash([1; 32]), 8)
+        }
+        .hash(),
+        Hash::of(&create_trace(BlockFormat::V1)),
+        Hash::of(&create_trace(BlockFormat::V2)),
     ];
     assert_eq!(
         format!("{hashes:?}"),
@@ -287,7 +292,7 @@ proptest! {
             slice.iter().for_each(|message| message.write_to(&mut encoded));
             prop_assert_eq!(encoded, bytes);
         }
-        if let Ok(trace) = BlockTrace::decode(mutate(&create_trace(1))) {
+        if let Ok(trace) = BlockTrace::decode(mutate(&create_trace(BlockFormat::V5))) {
             prop_assert!(trace.events().skip_while(Result::is_ok).count() <= 1);
         }
     }

@@ -22,18 +22,12 @@ fn create_payment(sequence: u64, allow_gaps: bool, action: Action) -> SignedPaym
     content.seal(&Hash::ZERO, |_| Signature([0; 64])).unwrap()
 }
 
-fn create_leaf(
-    epoch: u32,
-    payment: &SignedPayment,
-    outcome: Outcome,
-    sequence_count: u64,
-) -> OutcomeLeaf {
+fn create_leaf(payment: &SignedPayment, outcome: Outcome, sequence_count: u64) -> OutcomeLeaf {
     let charge = Charge {
         sequence_count,
         fee: 2,
     };
     OutcomeLeaf::new(
-        epoch,
         *payment.id(),
         SENDER,
         payment.sequence(),
@@ -41,6 +35,15 @@ fn create_leaf(
         outcome.into(),
         charge,
     )
+}
+
+/// Protocol version 1 commits only to the id and the outcome.
+fn create_v1_leaf(payment: &SignedPayment) -> OutcomeLeaf {
+    OutcomeLeaf {
+        id: *payment.id(),
+        outcome: Outcome::Executed.into(),
+        ..OutcomeLeaf::default()
+    }
 }
 
 /// Every value that decodes from the encoding of `value` with one bit flipped.
@@ -84,35 +87,31 @@ fn multiproof_of_every_subset_gives_the_root_and_has_no_spare_node() {
 
 #[test]
 fn outcome_proof_binds_every_bit_of_its_leaves() {
-    for epoch in [v1::EPOCH, 1] {
-        let create = |sequence| {
-            create_leaf(
-                epoch,
-                &create_payment(sequence, false, Action::Close),
-                Outcome::Executed,
-                1,
-            )
-        };
-        let tree = build_outcome_tree(epoch, (0..600).map(create));
-        let header = Header {
-            epoch,
-            external_count: 600,
-            outcomes_root: tree.root(),
-            ..Header::default()
-        };
-        let indexes = [0, 256, 599];
-        let leaves = indexes.map(|index| (index, create(index.into()))).to_vec();
-        let nodes = tree.prove_leaves(&indexes);
-        assert!(verify_outcomes(&header, &leaves, &nodes));
-        assert!(!list_alterations(&leaves).any(|leaves| verify_outcomes(&header, &leaves, &nodes)));
-        assert!(!verify_outcomes(&header, &[], &[tree.root()]));
-        let repeated = [(0, create(0)), (0, create(1))];
-        assert!(!verify_outcomes(
-            &header,
-            &repeated,
-            &tree.prove_leaves(&[0, 1])
-        ));
-    }
+    let create = |sequence| {
+        create_leaf(
+            &create_payment(sequence, false, Action::Close),
+            Outcome::Executed,
+            1,
+        )
+    };
+    let tree = build_outcome_tree((0..600).map(create));
+    let header = Header {
+        external_count: 600,
+        outcomes_root: tree.root(),
+        ..Header::default()
+    };
+    let indexes = [0, 256, 599];
+    let leaves = indexes.map(|index| (index, create(index.into()))).to_vec();
+    let nodes = tree.prove_leaves(&indexes);
+    assert!(verify_outcomes(&header, &leaves, &nodes));
+    assert!(!list_alterations(&leaves).any(|leaves| verify_outcomes(&header, &leaves, &nodes)));
+    assert!(!verify_outcomes(&header, &[], &[tree.root()]));
+    let repeated = [(0, create(0)), (0, create(1))];
+    assert!(!verify_outcomes(
+        &header,
+        &repeated,
+        &tree.prove_leaves(&[0, 1])
+    ));
 }
 
 #[test]
@@ -120,26 +119,22 @@ fn only_the_leaf_that_used_the_sequence_number_decides_a_payment() {
     use Outcome::{Executed, InsufficientFunds, StaleSequence};
     let [earlier, payment, later] =
         [6, 7, 9].map(|sequence| create_payment(sequence, true, Action::Close));
-    let skipping_leaf = create_leaf(1, &later, Executed, 3);
+    let skipping_leaf = create_leaf(&later, Executed, 3);
     let cases = [
         (
-            create_leaf(1, &payment, Executed, 1),
+            create_leaf(&payment, Executed, 1),
             EXPIRY_MS,
             Some(Verdict::Executed),
         ),
+        (create_v1_leaf(&payment), EXPIRY_MS, Some(Verdict::Executed)),
         (
-            create_leaf(0, &payment, Executed, 1),
-            EXPIRY_MS,
-            Some(Verdict::Executed),
-        ),
-        (
-            create_leaf(1, &payment, InsufficientFunds, 1),
+            create_leaf(&payment, InsufficientFunds, 1),
             EXPIRY_MS,
             Some(Verdict::Failed),
         ),
-        (create_leaf(1, &payment, StaleSequence, 0), EXPIRY_MS, None),
+        (create_leaf(&payment, StaleSequence, 0), EXPIRY_MS, None),
         (
-            create_leaf(1, &payment, Outcome::Expired, 0),
+            create_leaf(&payment, Outcome::Expired, 0),
             EXPIRY_MS + 1,
             None,
         ),
@@ -153,9 +148,9 @@ fn only_the_leaf_that_used_the_sequence_number_decides_a_payment() {
             EXPIRY_MS,
             None,
         ),
-        (create_leaf(1, &later, Executed, 2), EXPIRY_MS, None),
-        (create_leaf(1, &earlier, Executed, 7), EXPIRY_MS, None),
-        (create_leaf(0, &later, Executed, 3), EXPIRY_MS, None),
+        (create_leaf(&later, Executed, 2), EXPIRY_MS, None),
+        (create_leaf(&earlier, Executed, 7), EXPIRY_MS, None),
+        (create_v1_leaf(&later), EXPIRY_MS, None),
     ];
     for (leaf, chain_time_ms, expected) in cases {
         assert_eq!(
@@ -281,4 +276,60 @@ fn only_a_payment_with_gaps_has_a_sequence_limit() {
         (u64::MAX - 1, true),
     ];
     assert_eq!(cases.map(is_valid), [true, true, true, false, false]);
+}
+
+#[test]
+fn credit_that_version_1_executed_is_never_proved_as_accepted() {
+    let source = SourceBlock {
+        master_height: 1,
+        shard: ShardId(0),
+        height: 1,
+    };
+    let mut blocks: Vec<SettlementBlock> = Vec::new();
+    for (master_ref, format) in [
+        (0, BlockFormat::V1),
+        (1, BlockFormat::V1),
+        (2, BlockFormat::V5),
+    ] {
+        let parent = blocks.last().map(|block| &block.header);
+        let mut header = Header {
+            format,
+            master_ref,
+            parent_hash: parent.map_or(Hash::ZERO, Header::hash),
+            // A conversion block keeps the bound of its parent.
+            last_bounce_master_height: parent.map_or(0, Header::get_bounce_bound),
+            ..Header::default()
+        };
+        header.progress.executed_to = QueueKey::start_of(master_ref + 1);
+        assert!(!header.has_accepted(&SENDER, &source));
+        blocks.push(SettlementBlock {
+            header,
+            position: None,
+            bounces: BounceProof::default(),
+        });
+    }
+    let credits = CreditSet {
+        source,
+        recipients: vec![SENDER],
+        lts: 2..3,
+    };
+    assert_eq!(
+        SettlementProof { blocks }.verify(&credits),
+        Err(SettlementError::Unprovable)
+    );
+}
+
+/// known-13: a version 1 leaf does not list the sequence numbers that its payment skipped.
+#[test]
+#[should_panic(expected = "a payment that version 1 skipped has no verdict")]
+fn payment_skipped_in_version_1_is_superseded() {
+    let [skipped, later] = [7, 9].map(|sequence| create_payment(sequence, true, Action::Close));
+    let decide = |leaf| decide_payment(&leaf, &skipped, EXPIRY_MS);
+    let expected = Some(Verdict::Superseded);
+    assert_eq!(decide(create_leaf(&later, Outcome::Executed, 3)), expected);
+    assert_eq!(
+        decide(create_v1_leaf(&later)),
+        expected,
+        "a payment that version 1 skipped has no verdict"
+    );
 }

@@ -1,6 +1,6 @@
 //! Reads the data of protocol versions 1 to 4, which releases up to 0.6.0 wrote.
 //!
-//! The formats here are frozen, and `docs/block-format.md` specifies them. Nothing executes a
+//! The formats here are frozen, and `docs/legacy-formats.md` specifies them. Nothing executes a
 //! message, applies a master block or checks a signature. Only [`view`] names a format of the live
 //! protocol, so the others cannot change with it.
 //!
@@ -35,7 +35,7 @@ pub use log::{LoggedBlock, LoggedSlice};
 pub use planner::{InboundQueue, InboundSlice, PlanError};
 pub use record::Record;
 pub use slice::{Message, Slice};
-pub use state::{State, read_final_state, read_snapshot_header};
+pub use state::{State, StateReader, read_final_state, read_snapshot_header};
 pub use trace::{VerifiedTrace, trace_block, verify_trace};
 
 use rubicon_types::DecodeError;

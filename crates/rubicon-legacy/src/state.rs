@@ -39,30 +39,63 @@ pub fn read_final_state<A: Application>(
     snapshot: &[u8],
     records: impl IntoIterator<Item = Record>,
 ) -> Result<State<A::Account>> {
-    let reader = &mut ByteReader::new(snapshot);
-    let (mut header, mut position) = Header::read_prefix(reader, "snapshot")?;
-    let mut accounts = Vec::new();
-    for _ in 0..header.account_count {
-        accounts.push((
-            Address(*reader.read_array()?),
-            application.read_account(reader)?,
-        ));
+    let mut reader = StateReader::new(application, snapshot)?;
+    (records.into_iter()).try_for_each(|record| reader.apply_record(record))?;
+    reader.finish()
+}
+
+/// The steps of [`read_final_state`], for a caller that gets the records one at a time.
+pub struct StateReader<'a, A: Application> {
+    application: &'a A,
+    /// Its accounts are not verified yet.
+    state: State<A::Account>,
+}
+
+impl<'a, A: Application> StateReader<'a, A> {
+    /// Decodes `snapshot`.
+    pub fn new(application: &'a A, snapshot: &[u8]) -> Result<Self> {
+        let reader = &mut ByteReader::new(snapshot);
+        let (header, position) = Header::read_prefix(reader, "snapshot")?;
+        let mut accounts = Vec::new();
+        for _ in 0..header.account_count {
+            accounts.push((
+                Address(*reader.read_array()?),
+                application.read_account(reader)?,
+            ));
+        }
+        reader.expect_end()?;
+        let state = State {
+            header,
+            position,
+            accounts,
+        };
+        Ok(Self { application, state })
     }
-    reader.expect_end()?;
-    for record in records {
-        let child = &record.header;
-        child.check_field("parent_hash", child.parent_hash, header.hash())?;
-        apply_changes(application, &mut accounts, &record.changes)?;
-        (header, position) = (record.header, record.position);
+
+    /// The header of the snapshot, or of the last record.
+    pub fn header(&self) -> &Header {
+        &self.state.header
     }
-    header.check_field("account_count", header.account_count, accounts.len() as u64)?;
-    let state_root = compute_state_root(application, &accounts);
-    header.check_field("state_root", header.state_root, state_root)?;
-    Ok(State {
-        header,
-        position,
-        accounts,
-    })
+
+    /// Applies the record of the next block.
+    pub fn apply_record(&mut self, record: Record) -> Result<()> {
+        let (state, child) = (&mut self.state, &record.header);
+        child.check_field("parent_hash", child.parent_hash, state.header.hash())?;
+        apply_changes(self.application, &mut state.accounts, &record.changes)?;
+        (state.header, state.position) = (record.header, record.position);
+        Ok(())
+    }
+
+    /// Checks the accounts against the header.
+    pub fn finish(self) -> Result<State<A::Account>> {
+        let State {
+            header, accounts, ..
+        } = &self.state;
+        header.check_field("account_count", header.account_count, accounts.len() as u64)?;
+        let state_root = compute_state_root(self.application, accounts);
+        header.check_field("state_root", header.state_root, state_root)?;
+        Ok(self.state)
+    }
 }
 
 fn apply_changes<A: Application>(

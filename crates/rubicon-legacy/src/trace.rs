@@ -4,14 +4,14 @@ use bytes::Bytes;
 use rubicon_types::{Address, ByteReader, DecodeError, Hash, ShardId, encode};
 
 use crate::{
-    Block, External, Header, InboundQueue, Message, PlanError, Position, QueueKey, Result, Rules,
-    Slice,
+    Block, External, Header, InboundQueue, LoggedSlice, Message, PlanError, Position, QueueKey,
+    Result, Rules, Slice,
     block::{check_bounces, check_externals, write_emissions},
     check_condition,
     payments::{self, BOUNCED, CREDIT_KIND, CREDITED, FORWARDED, Payment, Payments},
     planner::{Buffers, Source, Step, plan_block},
     record::ExternalResult,
-    slice::build_slices,
+    slice::{build_slices, build_tree},
 };
 
 const GROUP_TAG: u8 = 0;
@@ -119,6 +119,15 @@ pub struct VerifiedTrace {
 }
 
 impl VerifiedTrace {
+    /// The slice for `destination` with its path to `diff_root`, unless it is empty.
+    pub fn prove_slice(&self, destination: ShardId) -> Option<LoggedSlice> {
+        let index = self.header.destinations.find_index(destination)?;
+        Some(LoggedSlice {
+            siblings: build_tree(&self.slices).prove_leaf(index),
+            bytes: self.slices[index].1.as_bytes().to_vec(),
+        })
+    }
+
     /// Whether `slice`, which is verified, has each unproved message from block `height` of `shard`.
     #[must_use]
     pub fn matches_source(&self, shard: ShardId, height: u64, slice: &Slice) -> bool {

@@ -4,12 +4,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
-    ApprovedEpochStart, Epoch, EpochError, EpochStart, Hash, StartReason, decode, encode,
+    ApprovedEpochStart, Epoch, EpochConfig, EpochError, EpochStart, Hash, StartReason, decode,
+    encode,
 };
 
 use crate::{
-    BlockSummary, ConsensusVerifier, FinalMasterBlock, Finality, ProvenBlock, QuorumCertificate,
-    VoteSubject, block::hash_epoch_end,
+    BlockSummary, ConsensusVerifier, FinalMasterBlock, Finality, FinalityProof, ProvenBlock,
+    QuorumCertificate, VoteSubject, block::hash_epoch_end,
 };
 
 /// The content of [`ApprovedEpochStart::finality`].
@@ -24,26 +25,44 @@ struct EpochEndProof {
 impl FinalMasterBlock {
     /// The start of the next epoch, if this is the last block of `epoch`.
     pub fn to_epoch_start(&self, epoch: &Epoch) -> Option<ApprovedEpochStart> {
-        let end = (self.block.epoch_end.as_ref()).filter(|_| self.block.epoch == epoch.number())?;
-        let proof = EpochEndProof {
-            summary: self.block.summarize(),
-            signatures_hash: self.block.hash_signatures(),
-            finalization: Finality::decode(&self.proof).ok()?.finalization,
-        };
-        Some(ApprovedEpochStart {
-            start: EpochStart {
-                previous_id: epoch.id,
-                reason: StartReason::Reconfiguration,
-                config: Arc::clone(&end.config),
-                parent_height: self.block.height,
-                parent_hash: proof.summary.hash(),
-                dropped_blocks: Vec::new(),
-                upgrade: None,
-            },
-            approvals: Vec::new(),
-            finality: encode(&proof),
-        })
+        let (block, end) = (&self.block, self.block.epoch_end.as_ref()?);
+        let (config, signatures_hash) = (Arc::clone(&end.config), block.hash_signatures());
+        create_reconfiguration_start(
+            epoch,
+            config,
+            block.summarize(),
+            signatures_hash,
+            &self.proof,
+        )
     }
+}
+
+/// The unverified start of the epoch with `config`, from the parts of the last block of `previous`.
+pub fn create_reconfiguration_start(
+    previous: &Epoch,
+    config: Arc<EpochConfig>,
+    summary: BlockSummary,
+    signatures_hash: Hash,
+    proof: &FinalityProof,
+) -> Option<ApprovedEpochStart> {
+    let finalization = Finality::decode(proof).ok()?.finalization;
+    (summary.epoch == previous.number()).then(|| ApprovedEpochStart {
+        start: EpochStart {
+            previous_id: previous.id,
+            reason: StartReason::Reconfiguration,
+            config,
+            parent_height: summary.height,
+            parent_hash: summary.hash(),
+            dropped_blocks: Vec::new(),
+            upgrade: None,
+        },
+        approvals: Vec::new(),
+        finality: encode(&EpochEndProof {
+            summary,
+            signatures_hash,
+            finalization,
+        }),
+    })
 }
 
 impl ProvenBlock {

@@ -47,6 +47,7 @@ pub use committees::{CertificateError, Committees};
 pub use compact_block::CompactBlock;
 pub use congestion::{Congested, Congestion, CongestionReason, ForwarderLookup};
 pub use consensus_vote::{ConsensusVerifier, Proposal, QuorumCertificate, VoteSubject};
+pub use epoch_end_proof::create_reconfiguration_start;
 pub use finality::{Finality, FinalityError, FinalityVerifier};
 pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};
 pub use forwarders::ForwarderTable;

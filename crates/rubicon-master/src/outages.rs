@@ -45,6 +45,16 @@ pub(crate) struct Resumption {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outages(pub(crate) Vec<Resumption>);
 
+impl FromIterator<(u64, u64)> for Outages {
+    /// Collects the height and time of the block after each outage, oldest first.
+    fn from_iter<T: IntoIterator<Item = (u64, u64)>>(resumptions: T) -> Self {
+        let mut outages = Self::default();
+        (resumptions.into_iter())
+            .for_each(|(height, time_ms)| outages.record_resumption(height, time_ms));
+        outages
+    }
+}
+
 impl Outages {
     pub(crate) fn record_resumption(&mut self, height: u64, time_ms: u64) {
         if self.0.len() == MAX_OUTAGES {

@@ -75,10 +75,6 @@ impl OldChainEnd {
             term: 0,
             failover: Failover::default(),
         };
-        let mut outages = Outages::default();
-        for &(height, time_ms) in &self.resumptions {
-            outages.record_resumption(height, time_ms);
-        }
         MasterState {
             height: self.height,
             block_hash: self.block_hash,
@@ -88,7 +84,7 @@ impl OldChainEnd {
                 .map(create_entry)
                 .collect(),
             congested_forwarders: BTreeMap::new(),
-            outages,
+            outages: Outages::from_iter(self.resumptions.iter().copied()),
             config: Arc::clone(config),
             revisions: self.revisions.clone(),
             handover: Arc::new(Handover {

@@ -35,4 +35,7 @@ pub use plan::Plan;
 pub use recoverable::Recoverable;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
-pub use upgrade::{UpgradeStatus, abandon_upgrade, find_upgrade_status, upgrade_local_chain};
+pub use upgrade::{
+    UnchangedFormats, Upgradable, UpgradeStatus, abandon_upgrade, find_upgrade_status,
+    upgrade_local_chain,
+};

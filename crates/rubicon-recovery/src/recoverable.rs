@@ -5,7 +5,7 @@ use rubicon_engine::{Application, Executor, ExternalOf};
 use rubicon_ledger::{Outcome, PaymentsApplication};
 use serde_json::{Value, json};
 
-/// An application whose chain can be recovered and upgraded. An empty implementation suffices.
+/// An application whose chain can be recovered. An empty implementation suffices.
 pub trait Recoverable: Application {
     /// The JSON object that lists a dropped `external` in a plan, apart from the fields that every
     /// application has: `block`, `id`, `from`, `sequence` and `expires_at_ms`.

@@ -280,10 +280,6 @@ pub(crate) async fn check_safety(cluster: &Cluster) -> AuditReport {
                 .collect(),
         ));
         add_entry(Entry::Revisions(master.revisions.clone()));
-        for epoch in chain.genesis.config.epoch..=master.config.epoch {
-            let version = cluster.get_epoch(epoch).config.protocol_version;
-            add_entry(Entry::ProtocolVersion { epoch, version });
-        }
         replay_shard(cluster, shard, &blocks, &master)
             .into_iter()
             .for_each(add_entry);

@@ -235,10 +235,6 @@ async fn change_config_randomly(cluster: &Cluster) {
 /// that ends the epoch before them.
 async fn change_members_randomly(cluster: &Cluster, faulty_validators: &[u16]) {
     const ACTIVATION_TIMEOUT_MS: u64 = 12_000;
-    // Version 2 cannot change its members.
-    if !cluster.chain.genesis.config.has_v3_rules() {
-        return;
-    }
     for _ in 0..cluster.choose_item(&[0, 0, 1, 2, 3, 5]) {
         cluster.sleep_ms(cluster.draw_number(0..=5_000)).await;
         let signed = cluster.sign_member_changes(&draw_member_changes(cluster));

@@ -80,8 +80,7 @@ impl Cluster {
             uses_key_sequence: false,
             nonce: None,
             // Both signing formats occur.
-            max_fee: (self.chain.genesis.config.has_v3_rules() && next_sequence.is_multiple_of(2))
-                .then_some(OPENING_BALANCE),
+            max_fee: next_sequence.is_multiple_of(2).then_some(OPENING_BALANCE),
             expires_at_ms: self.runtime.now_ms() + LIFETIME_MS,
             // A unique reference keeps payments with the same sequence number distinct.
             reference: self.runtime.random_u64().to_le_bytes().into(),
@@ -205,10 +204,7 @@ impl Cluster {
         };
         let mut content = self.create_content(key, action);
         // A few numbers make some key changes collide, and leave a gap before others.
-        if matches!(content.action, Action::SetKeys(_))
-            && amount > 1
-            && self.chain.genesis.config.has_v3_rules()
-        {
+        if matches!(content.action, Action::SetKeys(_)) && amount > 1 {
             (content.uses_key_sequence, content.allow_gaps) = (true, false);
             content.sequence %= 3;
         }

@@ -34,7 +34,7 @@ pub struct AbsenceProof {
 
 impl AbsenceProof {
     /// Whether the account `address` does not exist in the shard of `header` after that block.
-    /// Always false at height 0 and in epoch 0, where `addresses_root` is zeros.
+    /// Always false at height 0, where `addresses_root` is zeros.
     #[must_use]
     pub fn verify(&self, header: &Header, address: &Address) -> bool {
         !self.addresses.contains(address)

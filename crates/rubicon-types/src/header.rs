@@ -5,13 +5,59 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{ByteReader, DecodeError, Hash, ProcessingPosition, Progress, ShardId, ShardSet, v1};
+use crate::{ByteReader, DecodeError, Hash, ProcessingPosition, Progress, ShardId, ShardSet};
+
+/// The layout of a header, and of its block's record, trace and snapshot. Those start with its number.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "u8", try_from = "u8")]
+#[repr(u8)]
+pub enum BlockFormat {
+    /// Protocol version 1, and height 0 of every chain that began before version 5.
+    V1 = 1,
+    /// Protocol versions 2 to 4.
+    V2 = 2,
+    /// Protocol version 5, the only format that this program builds.
+    #[default]
+    V5 = 5,
+}
+
+impl BlockFormat {
+    /// Whether only `rubicon-legacy` can check a block, state or proof against such a header.
+    #[inline]
+    pub fn is_old(self) -> bool {
+        self != Self::V5
+    }
+}
+
+impl From<BlockFormat> for u8 {
+    fn from(format: BlockFormat) -> Self {
+        format as u8
+    }
+}
+
+impl TryFrom<u8> for BlockFormat {
+    type Error = DecodeError;
+
+    fn try_from(number: u8) -> Result<Self, DecodeError> {
+        match number {
+            1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
+            5 => Ok(Self::V5),
+            _ => Err(DecodeError(format!(
+                "the block format is {number}; expected 1, 2 or 5"
+            ))),
+        }
+    }
+}
 
 /// Commits to a shard block's inputs and results. It holds no builder identity or batch boundary.
 ///
-/// In epoch 0, the fields after `progress` are zeros and are not encoded.
+/// It also decodes the headers of earlier releases, and encodes them to the same bytes, because an
+/// index, an export and a settlement proof can span an upgrade.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
+    /// In [`BlockFormat::V1`], the fields after `progress` are zeros.
+    pub format: BlockFormat,
     /// Selects the validator set, the limits, and the protocol version of the block.
     pub epoch: u32,
     /// The shard.
@@ -37,12 +83,11 @@ pub struct Header {
     pub fees: u64,
     /// The number of accounts after this block.
     pub account_count: u64,
-    /// The BLAKE3 hash of the externals' concatenated signatures; in epoch 0, of their whole encodings.
+    /// The BLAKE3 hash of the externals' concatenated signatures.
     pub externals_hash: Hash,
     /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,
-    /// The hash of the queue's groups, their slots and their messages; before protocol version 3,
-    /// of each message only its key.
+    /// The hash of the queue's groups, their slots and their messages.
     pub groups_hash: Hash,
     /// The Merkle root of the accounts after this block.
     pub state_root: Hash,
@@ -68,18 +113,25 @@ pub struct Header {
     pub leading_external_count: u32,
     /// The work that the owner gave the inbound queue, up to `max_block_work`.
     pub inbound_work_budget: u64,
-    /// The sum of `fees` over this block and its ancestors after epoch 0, modulo 2^64.
+    /// The sum of `fees` over this block and its ancestors since protocol version 2, modulo 2^64.
     pub total_fees: u64,
 }
 
-/// Implements Borsh for the fields of every version, followed by those that version 2 added.
+/// A header starts with this `u32` plus its format. An old one starts with its epoch, which is lower.
+const FORMAT_TAG_BASE: u32 = 0xffff_ff00;
+
+/// Implements Borsh for the fields of every format, followed by those that [`BlockFormat::V1`] lacks.
 macro_rules! implement_encoding {
     ($($field:ident)*; $($added_field:ident)*) => {
         impl BorshSerialize for Header {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-                let Self { $($field,)* $($added_field,)* } = self;
+                let Self { format, epoch, $($field,)* $($added_field,)* } = self;
+                if !format.is_old() {
+                    BorshSerialize::serialize(&(FORMAT_TAG_BASE + *format as u32), writer)?;
+                }
+                BorshSerialize::serialize(epoch, writer)?;
                 $(BorshSerialize::serialize($field, writer)?;)*
-                if self.epoch != v1::EPOCH {
+                if *format != BlockFormat::V1 {
                     $(BorshSerialize::serialize($added_field, writer)?;)*
                 }
                 Ok(())
@@ -89,8 +141,9 @@ macro_rules! implement_encoding {
         impl BorshDeserialize for Header {
             fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
                 let mut header = Self::default();
+                (header.format, header.epoch) = read_format_and_epoch(reader)?;
                 $(header.$field = BorshDeserialize::deserialize_reader(reader)?;)*
-                if header.epoch != v1::EPOCH {
+                if header.format != BlockFormat::V1 {
                     $(header.$added_field = BorshDeserialize::deserialize_reader(reader)?;)*
                 }
                 Ok(header)
@@ -100,11 +153,27 @@ macro_rules! implement_encoding {
 }
 
 implement_encoding! {
-    epoch shard height parent_hash chain_time_ms master_ref retain_from_master_height end_lt
+    shard height parent_hash chain_time_ms master_ref retain_from_master_height end_lt
     external_count internal_count fees account_count externals_hash outcomes_root groups_hash
     state_root position_hash record_hash diff_root destinations progress;
     bounce_count bounces_root last_bounce_master_height addresses_root leading_external_count
     inbound_work_budget total_fees
+}
+
+fn read_format_and_epoch(reader: &mut impl io::Read) -> io::Result<(BlockFormat, u32)> {
+    const V5_TAG: u32 = FORMAT_TAG_BASE + BlockFormat::V5 as u32;
+    match u32::deserialize_reader(reader)? {
+        0 => Ok((BlockFormat::V1, 0)),
+        epoch @ 1..FORMAT_TAG_BASE => Ok((BlockFormat::V2, epoch)),
+        V5_TAG => Ok((BlockFormat::V5, u32::deserialize_reader(reader)?)),
+        tag => Err(io::Error::new(
+            io::ErrorKind::InvalidData,
+            format!(
+                "a header has format {}; this program reads formats up to 5",
+                tag - FORMAT_TAG_BASE
+            ),
+        )),
+    }
 }
 
 impl Header {
@@ -129,31 +198,15 @@ impl Header {
     /// record bounces, so any credit that it could read counts.
     #[inline]
     pub fn get_bounce_bound(&self) -> u64 {
-        match self.epoch {
-            v1::EPOCH => self.master_ref,
-            _ => self.last_bounce_master_height,
-        }
-    }
-
-    /// The work that the queue may use. Version 1 has no budget.
-    pub fn get_inbound_work_budget(&self) -> u64 {
-        match self.epoch {
-            v1::EPOCH => u64::MAX,
-            _ => self.inbound_work_budget,
-        }
-    }
-
-    /// The format version of the block's record, trace and snapshot.
-    pub fn get_format_version(&self) -> u8 {
-        match self.epoch {
-            v1::EPOCH => 1,
-            _ => 2,
+        match self.format {
+            BlockFormat::V1 => self.master_ref,
+            BlockFormat::V2 | BlockFormat::V5 => self.last_bounce_master_height,
         }
     }
 
     /// Encodes the format version, header and `position` that start a record, trace or snapshot.
     pub fn encode_prefix(&self, position: &ProcessingPosition) -> Vec<u8> {
-        crate::encode(&(self.get_format_version(), self, position))
+        crate::encode(&(u8::from(self.format), self, position))
     }
 
     /// Reads what [`encode_prefix`](Self::encode_prefix) wrote. Errors name `format_name`.
@@ -161,20 +214,16 @@ impl Header {
         reader: &mut ByteReader<'_>,
         format_name: &str,
     ) -> Result<(Self, ProcessingPosition), DecodeError> {
-        let version = reader.read_u8()?;
-        let describe_mismatch = |expected: &dyn std::fmt::Display| {
-            DecodeError(format!(
-                "{format_name} version is {version}; expected {expected}"
-            ))
-        };
-        if !matches!(version, 1 | 2) {
-            return Err(describe_mismatch(&"1 or 2"));
-        }
+        let describe = |error: DecodeError| DecodeError(format!("{format_name}: {}", error.0));
+        let format = BlockFormat::try_from(reader.read_u8()?).map_err(describe)?;
         let (header, position): (Self, _) = reader.read_borsh()?;
-        match header.get_format_version() {
-            expected if expected == version => Ok((header, position)),
-            expected => Err(describe_mismatch(&expected)),
+        if header.format != format {
+            return Err(DecodeError(format!(
+                "{format_name} has format {}, but its header has format {}",
+                format as u8, header.format as u8
+            )));
         }
+        Ok((header, position))
     }
 
     /// The block's identity.

@@ -64,7 +64,7 @@ pub use epoch_config::{
 pub use extensions::{Extension, ExtensionEntry, Extensions};
 pub use genesis::{GENESIS_FORMAT_VERSION, Genesis, GenesisError, GenesisShard};
 pub use hash::Hash;
-pub use header::Header;
+pub use header::{BlockFormat, Header};
 pub use keys::{
     PublicKey, SecretKey, Signature, SignatureCheck, derive_account_key, verify_signatures,
     verify_signatures_with_library,

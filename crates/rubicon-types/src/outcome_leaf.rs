@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Address, Hash, Header, merkle, v1};
+use crate::{Address, Hash, Header, merkle};
 
 /// What an external took from its sender's account, apart from the amounts that it sent.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -39,10 +39,9 @@ pub struct OutcomeLeaf {
 }
 
 impl OutcomeLeaf {
-    /// The leaf, in a block of `epoch`, of the external with `id`, `sender` and `sequence`.
+    /// The leaf of the external with `id`, `sender` and `sequence`.
     #[inline]
     pub fn new(
-        epoch: u32,
         id: Hash,
         sender: Address,
         sequence: u64,
@@ -50,9 +49,6 @@ impl OutcomeLeaf {
         outcome: u8,
         charge: Charge,
     ) -> Self {
-        if epoch == v1::EPOCH {
-            return v1::create_outcome_leaf(id, outcome);
-        }
         let next_sequence = match charge.sequence_count {
             0 => 0,
             _ => sequence.saturating_add(1),
@@ -95,32 +91,24 @@ impl OutcomeLeaf {
     }
 }
 
-/// The hashes of `leaves` in a block of `epoch`.
-pub fn hash_outcome_leaves(epoch: u32, leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
-    match epoch {
-        v1::EPOCH => merkle::hash_encodings(leaves.map(v1::encode_outcome_leaf)),
-        _ => merkle::hash_encodings(leaves.map(OutcomeLeaf::encode)),
-    }
+/// The hashes of `leaves`.
+pub fn hash_outcome_leaves(leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
+    merkle::hash_encodings(leaves.map(OutcomeLeaf::encode))
 }
 
-/// Builds the tree of [`Header::outcomes_root`] of a block of `epoch` from `leaves`, in input order.
-pub fn build_outcome_tree(
-    epoch: u32,
-    leaves: impl IntoIterator<Item = OutcomeLeaf>,
-) -> merkle::Tree {
-    merkle::Tree::new(hash_outcome_leaves(epoch, leaves.into_iter()))
+/// Builds the tree of [`Header::outcomes_root`] from `leaves`, in input order.
+pub fn build_outcome_tree(leaves: impl IntoIterator<Item = OutcomeLeaf>) -> merkle::Tree {
+    merkle::Tree::new(hash_outcome_leaves(leaves.into_iter()))
 }
 
 /// Whether the multiproof `nodes` shows that the block with `header` has each of `leaves` at its
-/// input index. The indexes must be strictly ascending, and there must be at least one.
+/// input index. The indexes must be strictly ascending, and there must be at least one. Always
+/// false for a header of an old format.
 #[must_use]
 pub fn verify_outcomes(header: &Header, leaves: &[(u32, OutcomeLeaf)], nodes: &[Hash]) -> bool {
-    let is_committed = |(_, leaf): &(u32, OutcomeLeaf)| {
-        header.epoch != v1::EPOCH || *leaf == v1::create_outcome_leaf(leaf.id, leaf.outcome)
-    };
     let indexes = leaves.iter().map(|(index, _)| *index).collect();
-    let hashes = hash_outcome_leaves(header.epoch, leaves.iter().map(|(_, leaf)| *leaf));
-    leaves.iter().all(is_committed)
+    let hashes = hash_outcome_leaves(leaves.iter().map(|(_, leaf)| *leaf));
+    !header.format.is_old()
         && merkle::compute_multiproof_root(header.external_count, indexes, hashes, nodes)
             == Some(header.outcomes_root)
 }

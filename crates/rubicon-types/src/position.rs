@@ -129,7 +129,7 @@ pub struct CongestedAccount {
     pub admit_count: u32,
 }
 
-/// The sets of accounts that can be too large for a header's lists. They are empty before protocol version 4.
+/// The sets of accounts that can be too large for a header's lists.
 #[derive(
     Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -167,15 +167,15 @@ pub struct Progress {
     pub shard_admit_count: u32,
     /// Accounts to which new payments are limited, at most [`Self::MAX_LISTED`], ascending.
     pub congested_accounts: Vec<CongestedAccount>,
-    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`]. From protocol version 4,
-    /// an edge to itself says that an account's messages were mostly bounces of its own payments.
+    /// The block's heaviest forwarding edges, at most [`Self::MAX_LISTED`]. An edge
+    /// to itself says that an account's messages were mostly bounces of its own payments.
     pub forwarding_edges: Vec<ForwardingEdge>,
     /// Each filter takes its bytes from one of the lists, so the largest header stays the same.
     #[serde(default, skip_serializing_if = "ProgressFilters::is_default")]
     pub filters: ProgressFilters,
 }
 
-/// The bits of the byte that is a boolean before protocol version 4.
+/// The bits of the byte that encodes `is_shard_congested`.
 const IS_SHARD_CONGESTED: u8 = 1;
 const HAS_FILTERS: u8 = 2;
 
@@ -233,8 +233,8 @@ impl BorshDeserialize for Progress {
 impl Progress {
     /// The maximum length of each list.
     pub const MAX_LISTED: usize = 128;
-    /// The length of `congested_accounts` if more than [`Self::MAX_LISTED`] accounts are congested,
-    /// from protocol version 4. The filter of the others fits in the bytes of the omitted entries.
+    /// The length of `congested_accounts` if more than [`Self::MAX_LISTED`] accounts are congested.
+    /// The filter of the others fits in the bytes of the omitted entries.
     pub const MAX_LISTED_WITH_FILTER: usize = 16;
 
     /// The congested accounts, listed or not. A filter counts as at most 1,000.

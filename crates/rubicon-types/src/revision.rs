@@ -22,11 +22,8 @@ const APPROVAL_NAMESPACE: &[u8] = b"rubicon/config-change-approval";
 /// The maximum number of revisions of one chain. It bounds the size of the master state.
 pub const MAX_REVISIONS: u32 = 1024;
 
-/// Set in a revision's encoded `master_height` if `opening_rule` follows the other fields.
-const HAS_OPENING_RULE: u64 = 1 << 63;
-
 /// The values that one master block has set.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revision {
     /// The height of that master block.
     pub master_height: u64,
@@ -36,42 +33,20 @@ pub struct Revision {
     pub limits: Limits,
     /// Replaces [`EpochConfig::money`].
     pub money: MoneyConfig,
-    /// Replaces [`EpochConfig::free_account_count`] and [`EpochConfig::min_opening_amount`]. Every
-    /// revision has it from protocol version 3 on.
+    /// Replaces [`EpochConfig::free_account_count`] and [`EpochConfig::min_opening_amount`]. Only a
+    /// revision of protocol version 2 lacks it.
     pub opening_rule: Option<(u64, u64)>,
-}
-
-impl BorshSerialize for Revision {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let tagged_height = self.master_height | self.opening_rule.map_or(0, |_| HAS_OPENING_RULE);
-        borsh::to_writer(
-            &mut *writer,
-            &(tagged_height, self.fee, &self.limits, &self.money),
-        )?;
-        (self.opening_rule).map_or(Ok(()), |rule| borsh::to_writer(writer, &rule))
-    }
-}
-
-impl BorshDeserialize for Revision {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let tagged_height = u64::deserialize_reader(reader)?;
-        let (fee, limits, money) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self {
-            master_height: tagged_height & !HAS_OPENING_RULE,
-            fee,
-            limits,
-            money,
-            opening_rule: match tagged_height & HAS_OPENING_RULE {
-                0 => None,
-                _ => Some(BorshDeserialize::deserialize_reader(reader)?),
-            },
-        })
-    }
 }
 
 /// Every revision of a chain, oldest first. They stay in force in later epochs.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Revisions(Vec<Revision>);
+
+impl FromIterator<Revision> for Revisions {
+    fn from_iter<T: IntoIterator<Item = Revision>>(revisions: T) -> Self {
+        Self(Vec::from_iter(revisions))
+    }
+}
 
 impl Revisions {
     /// The number of revisions, which is also the number of the last one.
@@ -111,6 +86,11 @@ impl Revisions {
     pub fn find_max_limit<T: Ord>(&self, config: &BaseConfig, get_limit: fn(&Limits) -> T) -> T {
         let values = self.0.iter().map(|revision| get_limit(&revision.limits));
         values.fold(get_limit(&config.limits), T::max)
+    }
+
+    /// Adds the next revision.
+    pub fn push(&mut self, revision: Revision) {
+        self.0.push(revision);
     }
 
     /// Adds the `change` in the master block at `master_height`, unless it is already here.
@@ -205,8 +185,7 @@ impl ConfigChange {
             fee: self.next.fee,
             limits: self.next.limits.clone(),
             money: self.next.money.clone(),
-            opening_rule: (self.next.has_v3_rules())
-                .then_some((self.next.free_account_count, self.next.min_opening_amount)),
+            opening_rule: Some((self.next.free_account_count, self.next.min_opening_amount)),
         }
     }
 
@@ -243,12 +222,10 @@ impl ConfigChange {
                 u64::from(next.epoch) + 1
             )));
         }
-        if next.has_v3_rules() {
-            next.limits
-                .check_payment_fits(next.protocol_version, next.execution_rounds)?;
-            supported.free_account_count = next.free_account_count;
-            supported.min_opening_amount = next.min_opening_amount;
-        }
+        next.limits
+            .check_payment_fits(next.protocol_version, next.execution_rounds)?;
+        supported.free_account_count = next.free_account_count;
+        supported.min_opening_amount = next.min_opening_amount;
         // No header commits to the groups of externals, so an indexer could not detect these two.
         supported.limits.max_group_slots = previous.limits.max_group_slots;
         supported.limits.max_slot_work = previous.limits.max_slot_work;
@@ -256,11 +233,6 @@ impl ConfigChange {
             (
                 "max_group_slots or max_slot_work",
                 next.limits != supported.limits,
-            ),
-            (
-                "free_account_count or min_opening_amount, before protocol version 3,",
-                next.free_account_count != supported.free_account_count
-                    || next.min_opening_amount != supported.min_opening_amount,
             ),
             (
                 "max_payment_lifetime_ms or execution_rounds",

@@ -8,7 +8,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Address, Bounce, BounceList, BounceProof, Header, ProcessingPosition, QueueKey, ShardId, v1,
+    Address, BlockFormat, Bounce, BounceList, BounceProof, Header, ProcessingPosition, QueueKey,
+    ShardId,
 };
 
 /// The final block that emitted a credit.
@@ -183,7 +184,7 @@ impl SettlementProof {
         }
         let mut bounced_lts = Vec::new();
         for block in later {
-            if block.header.epoch == v1::EPOCH {
+            if block.header.format == BlockFormat::V1 {
                 // Otherwise a server could hide a bounce by starting at an earlier block.
                 return Err(match block.verify_stage(credits) {
                     Some(Stage::Partial | Stage::Complete) => Unprovable,
@@ -258,7 +259,7 @@ impl SettlementSearch {
     ) -> SearchStep {
         let (credits, height) = (&self.credits, self.next_height);
         let stage = credits.get_stage(header, Some(position));
-        let is_stage_needed = stage != Some(Stage::Partial) || header.epoch == v1::EPOCH;
+        let is_stage_needed = stage != Some(Stage::Partial) || header.format == BlockFormat::V1;
         let needs_position = is_stage_needed && credits.get_stage(header, None).is_none();
         let mut block = SettlementBlock {
             header: header.clone(),

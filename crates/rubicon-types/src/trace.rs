@@ -1,19 +1,20 @@
 //! Block traces: everything that a block did, message by message, for export and audit.
 //!
 //! ```text
-//! trace    = version:u8(2) borsh(header) borsh(position) event*
+//! trace    = format:u8 borsh(header) borsh(position) event*
 //! event    = 0                                                       group
 //!          | 1 account:32                                            slot
 //!          | 2 input_index:u32 length:u16 payment charge result      external
 //!          | 3 borsh(queue_key) emitted_lt:u64 length:u8 payload result   internal
-//! charge   = sequence_count:u64 fee:u64                              absent in version 1
+//! charge   = sequence_count:u64 fee:u64                              absent in format 1
 //! result   = lt:u64 outcome:u8 emitted_length:u32 message*
 //! ```
 
 use bytes::Bytes;
 
 use crate::{
-    Address, ByteReader, Charge, DecodeError, Header, Message, ProcessingPosition, QueueKey, v1,
+    Address, BlockFormat, ByteReader, Charge, DecodeError, Header, Message, ProcessingPosition,
+    QueueKey,
 };
 
 const GROUP_TAG: u8 = 0;
@@ -51,7 +52,7 @@ pub struct TracedMessage<'a> {
     pub lt: u64,
     /// The outcome code; the application defines it.
     pub outcome: u8,
-    /// What an external took from its sender. Zeros for an internal message, and in epoch 0.
+    /// What an external took from its sender. Zeros for an internal message, and in [`BlockFormat::V1`].
     pub charge: Charge,
     emitted: &'a [u8],
 }
@@ -108,7 +109,7 @@ impl BlockTrace {
     pub fn events(&self) -> TraceReader<'_> {
         TraceReader {
             reader: ByteReader::new(&self.bytes[self.events_offset..]),
-            has_charges: self.header.epoch != v1::EPOCH,
+            has_charges: self.header.format != BlockFormat::V1,
         }
     }
 }
@@ -196,7 +197,7 @@ impl TraceWriter {
         bytes.reserve(header.external_count as usize * 416 + header.internal_count as usize * 160);
         Self {
             bytes,
-            has_charges: header.epoch != v1::EPOCH,
+            has_charges: header.format != BlockFormat::V1,
         }
     }
 

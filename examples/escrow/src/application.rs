@@ -2,15 +2,27 @@
 
 use bytes::Bytes;
 use rubicon_engine::{Application, Debit, OutcomeClass};
-use rubicon_recovery::Recoverable;
-use rubicon_types::{DecodeError, EpochConfig, Hash};
+use rubicon_recovery::{Recoverable, UnchangedFormats, Upgradable};
+use rubicon_types::{DecodeError, EpochConfig, Genesis, Hash};
 
-use crate::{Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
+use crate::{Account, Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub struct EscrowApplication;
 
 impl Recoverable for EscrowApplication {}
+
+impl Upgradable for EscrowApplication {
+    type Legacy = UnchangedFormats<Self>;
+
+    fn create_legacy(&self, genesis: &Genesis) -> Self::Legacy {
+        UnchangedFormats::new(self, genesis)
+    }
+
+    fn convert_account(account: Account) -> Account {
+        account
+    }
+}
 
 impl Application for EscrowApplication {
     type Executor = EscrowExecutor;

@@ -5,8 +5,6 @@ use crate::{has_prefix, read_layers, read_modules};
 /// The crates and modules that may name `rubicon_legacy`.
 const LEGACY_READERS: &[(&str, &str)] = &[
     // The upgrade.
-    ("rubicon", "crate::legacy_payments"),
-    ("rubicon-recovery", "crate::commands::upgrade"),
     ("rubicon-recovery", "crate::upgrade"),
     // The readers of the archive.
     ("rubicon", "crate::parquet_export"),
@@ -55,7 +53,7 @@ fn legacy_crate_names_live_formats_only_in_its_views() {
     paths.retain(
         |(module, path)| match path.strip_prefix("rubicon_types::") {
             Some(item) => !has_prefix(PRIMITIVES, item) && module != "crate::view",
-            None => true,
+            None => (module.as_str(), path.as_str()) != ("crate::view", "rubicon_types"),
         },
     );
     assert!(paths.is_empty(), "{paths:#?}");

@@ -34,7 +34,7 @@ use tokio::sync::{Mutex, MutexGuard, watch};
 use crate::{
     Archive, ArchiveError, History, Result, Witness,
     history::FAILURE_DELAY,
-    import::IMPORT_EPOCH,
+    legacy::IMPORT_EPOCH,
     protocol::{ArchiveProgress, ArchiverReport, ShardProgress},
     remote::serve_objects,
 };

@@ -15,7 +15,7 @@ use super::Archiver;
 use crate::{
     Archive, ArchiveError, ArchiveReader, Result,
     error::ignore_invalid,
-    import::{IMPORT_EPOCH, format_trace_stream},
+    legacy::{IMPORT_EPOCH, format_trace_stream},
     master_blocks::{MASTER_STREAM, MasterObject},
     object::encode_object,
     reader::format_epoch_start_name,

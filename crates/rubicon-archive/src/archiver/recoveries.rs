@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use rubicon_engine::Application;
-use rubicon_master::{BlockSummary, MasterState};
+use rubicon_master::BlockSummary;
 use rubicon_types::{Hash, StartReason};
 
 use super::Archiver;
 use crate::{
-    ArchiveError, Result,
+    ArchiveError, Result, StateSummary,
     abandoned::RecoveredChain,
     error::ignore_invalid,
     history::{FAILURE_DELAY, Round},
@@ -80,9 +80,9 @@ impl<A: Application> RecoveredChain for ReplicaChain<'_, A> {
         self.handle_missing_answer(&format!("master block {height}"))
     }
 
-    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>> {
+    async fn fetch_state(&self) -> Result<Option<Arc<StateSummary>>> {
         match self.archiver.history.fetch_master_state(0).await {
-            Some(state) if state.config.epoch >= self.epoch => Ok(Some(state)),
+            Some(state) if state.config.epoch >= self.epoch => Ok(Some(Arc::new((&*state).into()))),
             _ => self.handle_missing_answer("a state of that epoch"),
         }
     }

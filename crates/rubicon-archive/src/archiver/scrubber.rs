@@ -547,6 +547,7 @@ impl<'a, A: Application> Pass<'a, A> {
             }
             let newest_height = ids.first().map_or(0, |id| id.master_height);
             let is_usable = intact_heights.contains(&newest_height)
+                && !self.reader.is_old_height(newest_height)
                 && newest_height >= archiver.status.borrow().get_lost_end_height();
             if !is_usable && shard_progress.replay_message_count.is_some() {
                 tracing::warn!(shard = shard.0, "no archived snapshot is usable");

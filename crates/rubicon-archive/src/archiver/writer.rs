@@ -16,7 +16,7 @@ use super::{
 use crate::{
     ArchiveError, ArchivedMasterBlock, History, Result,
     abandoned::read_nearest_state,
-    is_idle,
+    is_idle, legacy,
     master_blocks::{FullEntry, MASTER_STREAM},
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
@@ -135,7 +135,7 @@ impl<'a, A: Application> EpochWriter<'a, A> {
         archiver.status.send_modify(|status| {
             status.skipped_end_height = skipped_end_height;
             status.retain_from_height =
-                checkpoint.map_or(0, |state| state.retain_from_master_height());
+                checkpoint.map_or(0, |state| state.retain_from_master_height);
         });
         archiver.load_missing_heights().await?;
         archiver.write_marker(lock, &progress).await?;
@@ -356,9 +356,10 @@ impl<A: Application> Archiver<A> {
     pub(super) async fn write_opening_state(&self, epoch: u32, shard: ShardId) -> Result<bool> {
         let load = self.load_opening_state.clone();
         let header = self.history.reader().genesis().get_header(shard);
-        let is_valid = move |bytes: &Bytes| {
-            ShardState::<A::Executor>::from_snapshot(bytes)
-                .is_ok_and(|state| *state.final_header() == header)
+        let is_valid = move |bytes: &Bytes| match header.format.is_old() {
+            true => legacy::has_snapshot_header(bytes, &header),
+            false => ShardState::<A::Executor>::from_snapshot(bytes)
+                .is_ok_and(|state| *state.final_header() == header),
         };
         let load_valid = move || load(shard).filter(is_valid);
         let Some(bytes) = self.runtime.compute(Priority::Background, load_valid).await else {
@@ -387,6 +388,8 @@ async fn fetch_blocks<A: Application>(
             .shards
             .get(&header.shard)
             .is_some_and(|shard| shard.height < header.height)
+            // Only the archive has old blocks, and the scrubbers count those that it lacks.
+            && !header.format.is_old()
             && !is_idle(header)
     };
     let headers: Vec<&Header> = master_block.headers.iter().filter(is_needed).collect();

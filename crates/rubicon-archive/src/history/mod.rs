@@ -33,8 +33,8 @@ use rubicon_types::{Genesis, Hash, Header, NodeId, Topology};
 use crate::{
     Archive, ArchiveError, ArchiveReader, ArchivedMasterBlock, Result, Witness,
     error::ignore_invalid,
-    import::IMPORT_EPOCH,
     is_idle,
+    legacy::IMPORT_EPOCH,
     protocol::{Answer, ArchiverReport, HistoryRequest, MasterBlocks},
     reader::DamagePolicy,
     remote::RemoteArchive,

@@ -3,7 +3,7 @@
 use rubicon_master::BlockSummary;
 
 use super::*;
-use crate::{Result, abandoned::RecoveredChain};
+use crate::{Result, StateSummary, abandoned::RecoveredChain};
 
 impl RecoveredChain for &[FullEntry] {
     async fn fetch_summary(&self, _: u64, hash: Hash) -> Result<Option<BlockSummary>> {
@@ -11,8 +11,8 @@ impl RecoveredChain for &[FullEntry] {
         Ok(summaries.find(|summary| summary.hash() == hash))
     }
 
-    async fn fetch_state(&self) -> Result<Option<Arc<MasterState>>> {
-        Ok(self.last().unwrap().state.clone())
+    async fn fetch_state(&self) -> Result<Option<Arc<StateSummary>>> {
+        Ok((self.last().unwrap().state.as_deref()).map(|state| Arc::new(state.into())))
     }
 }
 

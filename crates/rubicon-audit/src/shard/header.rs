@@ -1,7 +1,9 @@
 //! Checks a block's header against its parent, its replay and its signed payments.
 
 use rubicon_ledger::{SignedPayment, verify_payments};
-use rubicon_types::{BlockTrace, BounceList, Hash, Header, OutcomeLeaf, build_outcome_tree, v1};
+use rubicon_types::{
+    BlockFormat, BlockTrace, BounceList, Hash, Header, OutcomeLeaf, build_outcome_tree,
+};
 
 use super::{BlockReplay, ShardAuditor};
 use crate::{
@@ -15,6 +17,7 @@ const SIGNATURE_BATCH_SIZE: usize = 1024;
 impl ShardAuditor {
     pub(super) fn check_header_chain(&mut self, master_height: u64, header: &Header) {
         let (parent, violations) = (&self.parent, &mut self.violations);
+        violations.check_equal(HeaderChain, "format", header.format, BlockFormat::V5);
         violations.check_equal(HeaderChain, "shard", header.shard, self.shard);
         check!(
             violations,
@@ -75,11 +78,9 @@ impl ShardAuditor {
             header.fees,
             std::mem::take(&mut ledger.fees),
         );
-        if header.epoch != v1::EPOCH {
-            let expected = self.parent.total_fees.wrapping_add(header.fees);
-            violations.check_equal(Commitment, "total_fees", header.total_fees, expected);
-            ledger.uncollected_fees = ledger.uncollected_fees.saturating_add(header.fees);
-        }
+        let expected = self.parent.total_fees.wrapping_add(header.fees);
+        violations.check_equal(Commitment, "total_fees", header.total_fees, expected);
+        ledger.uncollected_fees = ledger.uncollected_fees.saturating_add(header.fees);
         violations.check_equal(
             Commitment,
             "account_count",
@@ -111,11 +112,6 @@ impl ShardAuditor {
 
     pub(super) fn check_bounces(&mut self, replay: &BlockReplay<'_>) {
         let (header, parent) = (&replay.trace.header, &self.parent);
-        let earlier_height = match (parent.epoch, header.epoch) {
-            (_, v1::EPOCH) => return,
-            (v1::EPOCH, _) => parent.master_ref,
-            _ => parent.last_bounce_master_height,
-        };
         let (bounces, master_heights): (Vec<_>, Vec<_>) = replay.bounces.iter().copied().unzip();
         let violations = &mut self.violations;
         violations.check_equal(
@@ -134,7 +130,9 @@ impl ShardAuditor {
             Commitment,
             "last_bounce_master_height",
             header.last_bounce_master_height,
-            master_heights.into_iter().fold(earlier_height, u64::max),
+            master_heights
+                .into_iter()
+                .fold(parent.last_bounce_master_height, u64::max),
         );
     }
 
@@ -157,7 +155,7 @@ impl ShardAuditor {
             header.external_count
         );
         let leaves = externals.iter().map(|(.., leaf)| *leaf);
-        let outcomes_root = build_outcome_tree(header.epoch, leaves).root();
+        let outcomes_root = build_outcome_tree(leaves).root();
         violations.check_equal(
             Commitment,
             "outcomes_root",
@@ -170,10 +168,7 @@ impl ShardAuditor {
             .collect();
         let mut hashed = Vec::new();
         for payment in &payments {
-            match header.epoch {
-                rubicon_types::v1::EPOCH => hashed.extend_from_slice(payment.as_bytes()),
-                _ => hashed.extend_from_slice(payment.signatures().as_flattened()),
-            }
+            hashed.extend_from_slice(payment.signatures().as_flattened());
         }
         violations.check_equal(
             Commitment,

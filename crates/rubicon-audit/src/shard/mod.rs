@@ -2,13 +2,13 @@
 
 mod header;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use foldhash::HashMap;
 use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf};
 use rubicon_types::{
     Address, BlockTrace, Bounce, DecodeError, Genesis, GenesisShard, Hash, Header, Limits, Message,
-    OutcomeLeaf, QueueKey, Revisions, ShardId, TraceEvent, TracedMessage, TracedSource, v1,
+    OutcomeLeaf, QueueKey, Revisions, ShardId, TraceEvent, TracedMessage, TracedSource,
 };
 
 use crate::{
@@ -40,8 +40,6 @@ pub(crate) struct ShardAuditor {
     opening: GenesisShard,
     limits: Limits,
     revisions: Revisions,
-    /// By the epoch from which each applies.
-    protocol_versions: BTreeMap<u32, u32>,
     has_execution_digests: bool,
     /// The last block's header, and the master block that finalized it.
     parent: Header,
@@ -86,10 +84,6 @@ impl ShardAuditor {
             parent_master_height: 0,
             parent_range_count: 0,
             revisions: Revisions::default(),
-            protocol_versions: BTreeMap::from([
-                (0, genesis.config.protocol_version),
-                (1, genesis.config.protocol_version.max(2)),
-            ]),
             ledger: Ledger::new(genesis, shard),
             schedule: ScheduleChecker::default(),
             position: PositionChecker::default(),
@@ -119,9 +113,6 @@ impl ShardAuditor {
                     .add(Malformed, format_args!("next trace: {error}")),
             },
             Entry::Revisions(revisions) => self.revisions = revisions,
-            Entry::ProtocolVersion { epoch, version } => {
-                _ = self.protocol_versions.insert(epoch, version)
-            }
             Entry::Answers(answers) => {
                 for answer in &answers {
                     self.check_membership(Malformed, &answer.sender);
@@ -198,13 +189,11 @@ impl ShardAuditor {
         self.check_header_chain(master_height, header);
         self.answers
             .start_block(master_height, header.chain_time_ms, &mut self.violations);
-        let (_, &protocol_version) = (self.protocol_versions.range(..=header.epoch).next_back())
-            .expect("epoch 0 has an entry");
         if let Some(revision) = self.revisions.find_revision(self.parent.master_ref) {
             self.ledger.apply_revision(revision);
             self.limits = revision.limits.clone();
         }
-        self.ledger.start_block(protocol_version);
+        self.ledger.start_block();
         let mut replay = BlockReplay {
             trace: &trace,
             externals: Vec::new(),
@@ -256,7 +245,6 @@ impl ShardAuditor {
         let emitted_count = traced.emitted().count();
         let Some(account) = self.schedule.check_message(
             &replay.trace.header,
-            self.ledger.protocol_version,
             traced,
             emitted_count,
             &mut self.violations,
@@ -270,8 +258,7 @@ impl ShardAuditor {
                 let payment = SignedPayment::decode(&self.chain_id, bytes)?;
                 let outcome = self.replay_payment(&replay.trace.header, account, &payment);
                 payment_key = Some(PaymentKey::new(payment.id(), payment.expires_at_ms()));
-                let epoch = replay.trace.header.epoch;
-                if epoch != v1::EPOCH && traced.outcome == u8::from(outcome) {
+                if traced.outcome == u8::from(outcome) {
                     let kind = ViolationKind::Execution;
                     self.violations.check_equal(
                         kind,
@@ -280,7 +267,7 @@ impl ShardAuditor {
                         self.ledger.charge,
                     );
                 }
-                let leaf = create_outcome_leaf(traced, epoch, &payment);
+                let leaf = create_outcome_leaf(traced, &payment);
                 replay.externals.push((input_index, payment, leaf));
                 outcome
             }
@@ -324,14 +311,6 @@ impl ShardAuditor {
             payment.id(),
             payment.sender()
         );
-        check!(
-            self.violations,
-            Malformed,
-            payment.is_supported_in(self.ledger.protocol_version),
-            "payment {} is in a block of protocol version {}",
-            payment.id(),
-            self.ledger.protocol_version
-        );
         let outcome = self.ledger.apply_payment(payment, header.chain_time_ms);
         if outcome.consumes_sequence() {
             self.answers
@@ -367,9 +346,7 @@ impl ShardAuditor {
         let outcome = self.ledger.apply_transfer(account, &transfer);
         // The bounce of a forwarded share does not change the payment's result.
         let id_prefix = (transfer.hops == 0).then(|| get_id_prefix(&transfer.payment_id));
-        if header.epoch == v1::EPOCH {
-            // Version 1 does not commit to bounces, and reports them as settled.
-        } else if outcome == Outcome::Bounced {
+        if outcome == Outcome::Bounced {
             let (source_shard, lt) = (key.source_shard, message.lt);
             replay
                 .bounces
@@ -424,7 +401,7 @@ impl ShardAuditor {
             self.violations
                 .check_equal(Balance, "state_root", self.parent.state_root, expected);
         }
-        if self.parent.epoch != v1::EPOCH {
+        if self.parent.height > 0 {
             let expected = self.ledger.compute_addresses_root();
             self.violations.check_equal(
                 Balance,

@@ -43,7 +43,7 @@ fn damaged_or_missing_file_never_passes() {
         bytes
     };
     let cases = [
-        (flip_bit(8), "format version 1"),
+        (flip_bit(8), "format version 2"),
         (flip_bit(12), "expected shard 1 of chain"),
         (flip_bit(original.len() - 1), "truncated or damaged"),
         (
@@ -104,6 +104,6 @@ fn file_has_the_golden_bytes() {
     let chain_id = record.genesis.compute_chain_id().to_string();
     assert_eq!(
         actual.replace(&chain_id, "CHAIN_ID"),
-        include_str!("golden_v1.txt").trim()
+        include_str!("golden_v2.txt").trim()
     );
 }

@@ -10,7 +10,9 @@ use rubicon_audit::{Audit, AuditConfig, ClientAnswer, Entry, ShardSummary};
 use rubicon_client::Client;
 use rubicon_client::proto::{ExportedBlock, MasterSummary};
 use rubicon_ledger::{Outcome, SignedPayment};
-use rubicon_types::{Address, BlockTrace, ShardId, ShardSet, TraceEvent, TracedSource};
+use rubicon_types::{
+    Address, BlockTrace, ShardId, ShardSet, TraceEvent, TracedSource, is_old_version,
+};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
@@ -155,6 +157,11 @@ impl OnlineAudit {
 }
 
 fn create_audit(run: &Run<'_>, population: &Population) -> Result<Audit> {
+    let first_version = run.cluster.client.genesis().config.protocol_version;
+    ensure!(
+        !is_old_version(first_version),
+        "the chain began in protocol version {first_version}, whose blocks this release cannot audit; run the benchmark on a new chain"
+    );
     let late_ttl_s = (run.workload.classes.iter()).map(|class| match class.ttl_s {
         ttl_s if ttl_s < 0.0 => -3.0 * ttl_s,
         ttl_s if class.duplicates > 0.0 => ttl_s,
@@ -221,7 +228,7 @@ impl ShardAuditor {
     /// Runs until the shard's first block after the closed cut.
     async fn run(mut self) -> Result<()> {
         let mut blocks = BlockQueue::start(self.client.clone(), self.shard);
-        let (mut revision_count, mut epoch_count) = (0, 0);
+        let mut revision_count = 0;
         loop {
             let block = blocks.receive_block().await?;
             let cut = self.shared.extend_cut(block.master_height);
@@ -233,19 +240,6 @@ impl ShardAuditor {
                 return self.add_entries(entries, None).await;
             }
             let state = self.client.wait_for_master_state(block.master_height).await;
-            for epoch in self
-                .client
-                .verifier()
-                .finality()
-                .iter_epochs()
-                .skip(epoch_count)
-            {
-                epoch_count += 1;
-                entries.push(Entry::ProtocolVersion {
-                    epoch: epoch.number(),
-                    version: epoch.config.protocol_version,
-                });
-            }
             if state.revisions.count() > revision_count {
                 revision_count = state.revisions.count();
                 entries.push(Entry::Revisions(state.revisions.clone()));

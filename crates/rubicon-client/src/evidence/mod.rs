@@ -13,7 +13,3 @@ pub use rubicon_api::evidence::*;
 pub use verified::VerifiedEvidence;
 pub use verifier::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
 pub(crate) use verifier::{MasterPosition, check_condition};
-
-/// The name of [`VerifiedEvidence`] in 0.4.0.
-#[deprecated(note = "renamed to `VerifiedEvidence`")]
-pub type Facts = VerifiedEvidence;

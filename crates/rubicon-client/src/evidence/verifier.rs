@@ -13,7 +13,7 @@ use rubicon_master::{
 };
 use rubicon_types::{
     AccountState, Address, ApprovedEpochStart, ByteReader, CreditSet, DecodeError, EpochError,
-    Genesis, Hash, Header, OutcomeLeaf, ShardId, encode, verify_outcomes,
+    Genesis, Hash, Header, OutcomeLeaf, ShardId, encode,
 };
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -22,6 +22,7 @@ use super::{
     AccountEntry, AccountEvidence, Evidence, HeaderEvidence, OutcomeEvidence, SettlementEvidence,
     VerifiedEvidence,
 };
+use crate::legacy::verify_outcomes;
 
 /// How many finality proofs are remembered, so that the shards of one master block share a check.
 const MAX_CACHED_PROOFS: usize = 256;
@@ -295,11 +296,14 @@ impl Verifier {
         let Some((first_address, _)) = evidence.accounts.first() else {
             return Ok(Vec::new());
         };
-        let genesis_header = self.genesis.get_header(self.get_shard(first_address));
-        let (header, block) = match &evidence.block {
-            Some(block) => (&block.header, self.verify_header(block)?),
-            None => (&genesis_header, ClaimedBlock::new(&genesis_header, 0)),
-        };
+        let (header, block) = self.verify_account_header(first_address, evidence.block.as_ref())?;
+        let header = &header;
+        check_condition(!header.format.is_old(), || {
+            format!(
+                "block {} of shard {} has an old format",
+                block.height, block.shard
+            )
+        })?;
         let verify_entry = |(address, entry): &(Address, AccountEntry)| {
             let (is_valid, encoding) = match entry {
                 AccountEntry::Present(encoding, proof) => {
@@ -320,6 +324,24 @@ impl Verifier {
             })
         };
         evidence.accounts.iter().map(verify_entry).collect()
+    }
+
+    /// The final header of the shard of `address` in `evidence`, or without any that of the genesis.
+    pub(crate) fn verify_account_header(
+        &self,
+        address: &Address,
+        evidence: Option<&HeaderEvidence>,
+    ) -> Result<(Header, ClaimedBlock), ProofError> {
+        let shard = self.get_shard(address);
+        let Some(evidence) = evidence else {
+            let header = self.genesis.get_header(shard);
+            let block = ClaimedBlock::new(&header, 0);
+            return Ok((header, block));
+        };
+        check_condition(evidence.header.shard == shard, || {
+            format!("the block's state does not have this value of account {address}")
+        })?;
+        Ok((evidence.header.clone(), self.verify_header(evidence)?))
     }
 
     /// Returns the logical times of the bounced `credits`, ascending. Their recipients are in `shard`.

@@ -4,7 +4,6 @@
 //! again from the evidence alone and compares the two, so no part can be altered.
 
 mod fetch;
-mod v1;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_ledger::{Account, Issuance, SignedPayment, get_fee_pool, verify_payments};
@@ -18,16 +17,17 @@ use crate::{
         Verifier, check_condition,
     },
     json::{Amount, PaymentJson, ResultJson, SupplyJson, integer},
+    legacy::LAST_OLD_FORMAT_VERSION,
     proto::{PaymentResult, PaymentStatus, Receipt},
 };
 
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 /// A claim with its evidence. Its JSON form is the proof file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Proof {
-    /// 2; release 0.3.0 wrote 1.
+    /// 3. Releases up to 0.6.0 wrote 1 or 2.
     pub format_version: u32,
     /// The hash of the genesis.
     #[schema(value_type = String)]
@@ -131,37 +131,27 @@ impl Verifier {
         })?;
         let mut claim = proof.claim.clone();
         claim.restore_integers()?;
-        let evidence = match proof.format_version {
-            FORMAT_VERSION => decode(&proof.evidence)?,
-            v1::FORMAT_VERSION => {
-                if let Claim::Receipt {
-                    status,
-                    is_credit_unproved,
-                    payment,
-                    ..
-                } = &mut claim
-                {
-                    *is_credit_unproved =
-                        *status == PaymentStatus::Settled.to_name() && payment.transfers.is_some();
-                }
-                v1::decode_evidence(&self.chain_id, &proof.evidence)?
+        let (derived_claim, derived_block) = match proof.format_version {
+            FORMAT_VERSION => {
+                let derived = self.derive_proof(&decode(&proof.evidence)?)?;
+                (derived.claim, derived.block)
             }
+            1..=LAST_OLD_FORMAT_VERSION => self.derive_old_claim(proof, &mut claim)?,
             other => {
                 return Err(ProofError::Invalid(format!(
-                    "format_version is {other}; expected 1 or {FORMAT_VERSION}"
+                    "format_version is {other}; expected 1 to {FORMAT_VERSION}"
                 )));
             }
         };
-        let derived = self.derive_proof(&evidence)?;
         if let Claim::Receipt { fee, .. } = &mut claim
             && let Claim::Receipt {
                 fee: proved_fee, ..
-            } = derived.claim
+            } = derived_claim
         {
             *fee = fee.or(proved_fee);
         }
         check_condition(
-            (&derived.claim, derived.block) == (&claim, proof.block),
+            (&derived_claim, derived_block) == (&claim, proof.block),
             || "the claim differs from what the evidence shows".to_owned(),
         )?;
         if let Claim::Receipt {
@@ -202,7 +192,7 @@ impl Verifier {
         })
     }
 
-    fn derive_receipt(
+    pub(crate) fn derive_receipt(
         &self,
         debit: &Evidence,
         settlements: &[SettlementEvidence],
@@ -274,19 +264,34 @@ impl Verifier {
         let Ok([proved]) = <[_; 1]>::try_from(self.verify_accounts::<Account>(evidence)?) else {
             return Err(ProofError::from_reason("expected one account"));
         };
-        let is_absent = proved.account.is_none();
-        let account = proved.account.unwrap_or_default();
-        let fee_pool = get_fee_pool(proved.address.shard(self.genesis.shard_count()));
-        let is_issuer = account.issuance() != Issuance::default() && proved.address != fee_pool;
-        let claim = Claim::Balance {
-            address: proved.address,
-            is_absent,
-            balance: Amount(account.balance),
-            next_sequence: account.next_sequence,
-            next_sequence_decimal: integer::to_decimal(account.next_sequence),
-            is_closed: account.is_closed(),
-            supply: is_issuer.then(|| SupplyJson::new(&self.genesis, account.issuance())),
-        };
-        Ok((claim, proved.block))
+        let account = proved.account.as_ref();
+        let is_closed = account.is_some_and(Account::is_closed);
+        let issuance = account.map(Account::issuance).unwrap_or_default();
+        Ok((
+            self.claim_balance(proved.address, account, is_closed, issuance),
+            proved.block,
+        ))
+    }
+
+    /// The claim about `address`. Of `account`, it takes only the balance and the sequence number.
+    pub(crate) fn claim_balance(
+        &self,
+        address: Address,
+        account: Option<&Account>,
+        is_closed: bool,
+        issuance: Issuance,
+    ) -> Claim {
+        let fee_pool = get_fee_pool(self.get_shard(&address));
+        let is_issuer = issuance != Issuance::default() && address != fee_pool;
+        let next_sequence = account.map_or(0, |account| account.next_sequence);
+        Claim::Balance {
+            address,
+            is_absent: account.is_none(),
+            balance: Amount(account.map_or(0, |account| account.balance)),
+            next_sequence,
+            next_sequence_decimal: integer::to_decimal(next_sequence),
+            is_closed,
+            supply: is_issuer.then(|| SupplyJson::new(&self.genesis, issuance)),
+        }
     }
 }

@@ -64,7 +64,6 @@ pub fn prove_outcome_at(
         fee: 1,
     };
     let leaf = OutcomeLeaf::new(
-        1,
         *payment.id(),
         payment.sender(),
         payment.sequence(),
@@ -77,7 +76,7 @@ pub fn prove_outcome_at(
         height: 1 + payment.sequence(),
         chain_time_ms,
         external_count: 1,
-        outcomes_root: build_outcome_tree(1, [leaf]).root(),
+        outcomes_root: build_outcome_tree([leaf]).root(),
         ..Header::default()
     };
     let outcomes = vec![OutcomeEvidence {

@@ -16,7 +16,6 @@ use crate::{
     error::{check_limit, check_minimum},
     planner::{PlanInputs, plan_externals, plan_queue},
     prefetch::{BATCH_LENGTH, prefetch_start},
-    v1,
 };
 
 /// The inputs that select a block's internal messages.
@@ -61,18 +60,37 @@ impl<E: Executor> Engine<E> {
     ///
     /// # Errors
     ///
-    /// Fails unless `chain_time_ms` is above the tip's, and in epoch 0.
+    /// Fails unless `chain_time_ms` is above the tip's.
     pub fn start_block(
         &self,
         state: &mut ShardState<E>,
         chain_time_ms: u64,
     ) -> Result<(), BuildError> {
-        if self.epoch == v1::EPOCH {
-            return Err(BuildError::CallOrder(
-                "a block of epoch 0 can only be built in one piece",
-            ));
-        }
-        self.open_block(state, chain_time_ms)
+        let parent = state.tip_header();
+        let min_time_ms = parent.chain_time_ms.saturating_add(1);
+        check_minimum("chain_time_ms", chain_time_ms, min_time_ms)?;
+        let header = Header {
+            epoch: self.epoch,
+            shard: self.shard,
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            chain_time_ms,
+            retain_from_master_height: state.tip_position().oldest_master_height(),
+            end_lt: parent.end_lt.saturating_add(1),
+            account_count: parent.account_count,
+            total_fees: parent.total_fees,
+            last_bounce_master_height: parent.last_bounce_master_height,
+            ..Header::default()
+        };
+        let status = BuildStatus {
+            chain_time_ms,
+            remaining_external_work: self.limits.max_external_work,
+            ..BuildStatus::default()
+        };
+        let mut block = OpenBlock::new(header, status, self.shard_count);
+        block.reserve(parent.external_count as usize);
+        state.replace_open_block(block);
+        Ok(())
     }
 
     /// Executes the next `externals` of the open block. Their signatures are not verified.
@@ -107,7 +125,43 @@ impl<E: Executor> Engine<E> {
         queue: &InboundQueue,
         pool: Option<&SlotPool>,
     ) -> Result<(), BuildError> {
-        self.add_queue_with_externals(state, inputs, queue, &[], pool)
+        let (block, parent) = (state.require_open_block()?, state.tip_header());
+        if block.status.queue.is_some() {
+            return Err(BuildError::CallOrder("the open block already has a queue"));
+        }
+        check_minimum("master_ref", inputs.master_ref, parent.master_ref)?;
+        let minimum = self.limits.get_min_inbound_work();
+        if inputs.work_budget < minimum {
+            let value = inputs.work_budget;
+            return Err(BuildError::BudgetTooLow { value, minimum });
+        }
+        let mut status = block.status;
+        let queue_work = self.get_queue_work(inputs.work_budget, status.external_work);
+        let plan = plan_queue(&PlanInputs {
+            executor: &self.executor,
+            limits: &self.limits,
+            parent,
+            position: state.tip_position(),
+            queue,
+            master_ref: inputs.master_ref,
+            queue_work,
+            reserved_range_work: self.limits.get_reserved_range_work(inputs.work_budget),
+            start_lt: block.header.end_lt,
+        })?;
+
+        let unused_work =
+            self.get_queue_work(u64::MAX, status.external_work) - plan.used_work.min(queue_work);
+        status.remaining_external_work = status.remaining_external_work.min(unused_work);
+        (status.queue, status.inbound_work) = (Some(inputs), plan.used_work);
+        status.is_congested = plan.progress.backlog_count > u64::from(plan.internal_count);
+        let (block, accounts) = state.require_open_block_mut()?;
+        block.header.leading_external_count = block.status.external_count;
+        block.header.master_ref = inputs.master_ref;
+        block.header.inbound_work_budget = inputs.work_budget.min(self.limits.max_block_work);
+        block.status = status;
+        block.add_piece(self, accounts, &plan.schedule, &[], pool);
+        block.record_queue_plan(plan);
+        Ok(())
     }
 
     /// Completes the open block, and makes it the tip of `state`.
@@ -123,10 +177,7 @@ impl<E: Executor> Engine<E> {
         if state.require_open_block()?.status.queue.is_none() {
             return Err(BuildError::CallOrder("the open block has no queue yet"));
         }
-        Ok(
-            state
-                .push_open_block(|block, accounts| block.finish(accounts, pool, self.has_v4_rules)),
-        )
+        Ok(state.push_open_block(|block, accounts| block.finish(accounts, pool)))
     }
 
     /// Builds the block after the tip of `state` in one call, and makes it the new tip.
@@ -146,97 +197,19 @@ impl<E: Executor> Engine<E> {
         pool: Option<&SlotPool>,
     ) -> Result<Block<E>, BuildError> {
         let mut build = || {
-            let [leading, merged, trailing] =
-                split_externals(self.epoch, &inputs.externals, inputs.leading_external_count)?;
+            let (leading, trailing) =
+                split_externals(&inputs.externals, inputs.leading_external_count)?;
             let queue_inputs = QueueInputs {
                 master_ref: inputs.master_ref,
                 work_budget: inputs.inbound_work_budget,
             };
-            self.open_block(state, inputs.chain_time_ms)?;
+            self.start_block(state, inputs.chain_time_ms)?;
             self.add_externals(state, leading, pool)?;
-            self.add_queue_with_externals(state, queue_inputs, queue, merged, pool)?;
+            self.add_queue(state, queue_inputs, queue, pool)?;
             self.add_externals(state, trailing, pool)?;
             self.finish_block(state, pool)
         };
         build().inspect_err(|_| state.abort_block())
-    }
-
-    fn open_block(&self, state: &mut ShardState<E>, chain_time_ms: u64) -> Result<(), BuildError> {
-        let parent = state.tip_header();
-        let min_time_ms = parent.chain_time_ms.saturating_add(1);
-        check_minimum("chain_time_ms", chain_time_ms, min_time_ms)?;
-        let header = Header {
-            epoch: self.epoch,
-            shard: self.shard,
-            height: parent.height + 1,
-            parent_hash: parent.hash(),
-            chain_time_ms,
-            retain_from_master_height: state.tip_position().oldest_master_height(),
-            end_lt: parent.end_lt.saturating_add(1),
-            account_count: parent.account_count,
-            total_fees: parent.total_fees,
-            last_bounce_master_height: parent.get_bounce_bound(),
-            ..Header::default()
-        };
-        let status = BuildStatus {
-            chain_time_ms,
-            remaining_external_work: self.limits.max_external_work,
-            ..BuildStatus::default()
-        };
-        let mut block = OpenBlock::new(header, status, self.shard_count);
-        block.reserve(parent.external_count as usize);
-        state.replace_open_block(block);
-        Ok(())
-    }
-
-    /// `externals` share the slots of the internal messages. Only version 1 has any.
-    fn add_queue_with_externals(
-        &self,
-        state: &mut ShardState<E>,
-        inputs: QueueInputs,
-        queue: &InboundQueue,
-        externals: &[E::External],
-        pool: Option<&SlotPool>,
-    ) -> Result<(), BuildError> {
-        let (block, parent) = (state.require_open_block()?, state.tip_header());
-        if block.status.queue.is_some() {
-            return Err(BuildError::CallOrder("the open block already has a queue"));
-        }
-        check_minimum("master_ref", inputs.master_ref, parent.master_ref)?;
-        let minimum = self.limits.get_min_inbound_work();
-        if inputs.work_budget < minimum {
-            let value = inputs.work_budget;
-            return Err(BuildError::BudgetTooLow { value, minimum });
-        }
-        let mut status = self.count_externals(block.status, externals)?;
-        let queue_work = self.get_queue_work(inputs.work_budget, status.external_work);
-        let plan = plan_queue(&PlanInputs {
-            executor: &self.executor,
-            limits: &self.limits,
-            parent,
-            position: state.tip_position(),
-            queue,
-            master_ref: inputs.master_ref,
-            queue_work,
-            reserved_range_work: self.limits.get_reserved_range_work(inputs.work_budget),
-            start_lt: block.header.end_lt,
-            externals,
-            has_v4_rules: self.has_v4_rules,
-        })?;
-
-        let unused_work =
-            self.get_queue_work(u64::MAX, status.external_work) - plan.used_work.min(queue_work);
-        status.remaining_external_work = status.remaining_external_work.min(unused_work);
-        (status.queue, status.inbound_work) = (Some(inputs), plan.used_work);
-        status.is_congested = plan.progress.backlog_count > u64::from(plan.internal_count);
-        let (block, accounts) = state.require_open_block_mut()?;
-        block.header.leading_external_count = block.status.external_count;
-        block.header.master_ref = inputs.master_ref;
-        block.header.inbound_work_budget = inputs.work_budget.min(self.limits.max_block_work);
-        block.status = status;
-        block.add_piece(self, accounts, &plan.schedule, externals, pool);
-        block.record_queue_plan(self, plan);
-        Ok(())
     }
 
     /// The work that the queue gets of `work_budget`, after externals with `external_work`.
@@ -273,19 +246,13 @@ impl<E: Executor> Engine<E> {
     }
 }
 
-/// The externals that run before the queue, in its slots, and after it, in a block of `epoch`.
+/// The externals that run before the queue, and those after it.
 pub(crate) fn split_externals<X>(
-    epoch: u32,
     externals: &[X],
     leading_count: u32,
-) -> Result<[&[X]; 3], PlanError> {
-    if epoch == v1::EPOCH {
-        return Ok([&[], externals, &[]]);
-    }
-    let (leading, trailing) =
-        (externals.split_at_checked(leading_count as usize)).ok_or(PlanError::TooFewExternals {
-            leading_count,
-            external_count: externals.len(),
-        })?;
-    Ok([leading, &[], trailing])
+) -> Result<(&[X], &[X]), PlanError> {
+    (externals.split_at_checked(leading_count as usize)).ok_or(PlanError::TooFewExternals {
+        leading_count,
+        external_count: externals.len(),
+    })
 }

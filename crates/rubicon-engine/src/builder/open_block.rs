@@ -14,7 +14,6 @@ use crate::{
     planner::{QueuePlan, Schedule, Source},
     record::{Results, encode_record},
     state::OpenAccounts,
-    v1,
     workers::Workers,
 };
 
@@ -111,8 +110,8 @@ impl<E: Executor> OpenBlock<E> {
     }
 
     /// Keeps what the header says about the queue.
-    pub fn record_queue_plan(&mut self, engine: &Engine<E>, plan: QueuePlan) {
-        (plan.schedule).hash_groups(&mut self.groups_hasher, engine.has_v3_rules);
+    pub fn record_queue_plan(&mut self, plan: QueuePlan) {
+        (plan.schedule).hash_groups(&mut self.groups_hasher);
         self.header.internal_count = plan.internal_count;
         self.header.position_hash = plan.position.hash();
         (self.header.progress, self.position) = (plan.progress, plan.position);
@@ -166,17 +165,16 @@ impl<E: Executor> OpenBlock<E> {
     fn record_externals(&mut self, executor: &E, externals: &[E::External]) {
         let first_index = self.externals.len();
         let leaves = OutcomeLeaves::<E> {
-            epoch: self.header.epoch,
             externals,
             outcomes: &self.results.external_outcomes[first_index..],
             lts: &self.results.external_lts[first_index..],
             charges: &self.results.charges[first_index..],
         };
         self.outcomes_hasher
-            .add_leaves(hash_outcome_leaves(leaves.epoch, leaves.iter()));
+            .add_leaves(hash_outcome_leaves(leaves.iter()));
         self.diff
             .add_externals(executor, externals, leaves.outcomes, leaves.lts);
-        hash_externals::<E>(&mut self.externals_hasher, self.header.epoch, externals);
+        hash_externals::<E>(&mut self.externals_hasher, externals);
         self.externals.extend_from_slice(externals);
     }
 
@@ -185,7 +183,6 @@ impl<E: Executor> OpenBlock<E> {
         self,
         accounts: OpenAccounts<'_, E::Account>,
         pool: Option<&SlotPool>,
-        has_v4_rules: bool,
     ) -> Block<E> {
         let (mut header, mut results) = (self.header, self.results);
         (results.emitted, results.bounces) = (self.emitted.into(), BounceList::new(self.bounces));
@@ -199,18 +196,14 @@ impl<E: Executor> OpenBlock<E> {
         header.externals_hash = self.externals_hasher.finish();
         header.outcomes_root = self.outcomes_hasher.finish();
         header.groups_hash = Schedule::finish_groups_hash(self.groups_hasher, header.end_lt);
-        self.edge_counts
-            .write_summary(&mut header.progress, has_v4_rules);
+        self.edge_counts.write_summary(&mut header.progress);
         header.bounce_count = results.bounces.as_slice().len() as u32;
         header.bounces_root = results.bounces.root();
         (header.state_root, header.account_count) = (update.state_root, update.account_count);
         header.addresses_root = update.addresses_root;
         (header.diff_root, header.destinations) = (diff.root(), diff.destinations());
-        let body = results.encode_body(&header, &update.changes);
+        let body = results.encode_body(&update.changes);
         header.record_hash = Hash::of(&body);
-        if header.epoch == v1::EPOCH {
-            v1::clear_added_fields(&mut header, &mut results);
-        }
         Block {
             record: encode_record(&header, &self.position, &body),
             header,

@@ -229,8 +229,7 @@ impl Schedule {
     }
 
     /// Writes the input of [`Header::groups_hash`](rubicon_types::Header::groups_hash), except its end.
-    /// From protocol version 3 on, it `includes_contents` of the messages.
-    pub fn hash_groups(&self, hasher: &mut StreamHasher, includes_contents: bool) {
+    pub fn hash_groups(&self, hasher: &mut StreamHasher) {
         for group in self.groups() {
             hasher.write(&[0]);
             for slot in group {
@@ -238,7 +237,7 @@ impl Schedule {
                 hasher.write(&self.accounts[slot.account as usize].0);
                 self.get_steps(slot)
                     .iter()
-                    .for_each(|step| self.hash_step(step, hasher, includes_contents));
+                    .for_each(|step| self.hash_step(step, hasher));
             }
         }
     }
@@ -250,32 +249,25 @@ impl Schedule {
     }
 
     #[inline]
-    fn hash_step(&self, step: &Step, hasher: &mut StreamHasher, includes_contents: bool) {
-        match step.source {
-            Source::External(index) => {
-                let [a, b, c, d] = index.to_le_bytes();
-                hasher.write(&[2, a, b, c, d]);
-            }
-            Source::Internal {
-                segment,
-                slice,
-                index,
-            } => {
-                let key = self.get_key(segment, slice, index);
-                let mut bytes = [if includes_contents { 4 } else { 3 }; 31];
-                bytes[1..9].copy_from_slice(&key.master_height.to_le_bytes());
-                bytes[9] = key.source_shard.0;
-                bytes[10..18].copy_from_slice(&key.source_height.to_le_bytes());
-                bytes[18..22].copy_from_slice(&key.index_in_slice.to_le_bytes());
-                if !includes_contents {
-                    return hasher.write(&bytes[..22]);
-                }
-                let message = self.get_message(segment, slice, index);
-                bytes[22..30].copy_from_slice(&message.lt.to_le_bytes());
-                bytes[30] = message.payload.len() as u8;
-                hasher.write(&bytes);
-                hasher.write(message.payload);
-            }
-        }
+    fn hash_step(&self, step: &Step, hasher: &mut StreamHasher) {
+        let Source::Internal {
+            segment,
+            slice,
+            index,
+        } = step.source
+        else {
+            unreachable!("only the queue's schedule is hashed");
+        };
+        let key = self.get_key(segment, slice, index);
+        let message = self.get_message(segment, slice, index);
+        let mut bytes = [4; 31];
+        bytes[1..9].copy_from_slice(&key.master_height.to_le_bytes());
+        bytes[9] = key.source_shard.0;
+        bytes[10..18].copy_from_slice(&key.source_height.to_le_bytes());
+        bytes[18..22].copy_from_slice(&key.index_in_slice.to_le_bytes());
+        bytes[22..30].copy_from_slice(&message.lt.to_le_bytes());
+        bytes[30] = message.payload.len() as u8;
+        hasher.write(&bytes);
+        hasher.write(message.payload);
     }
 }

@@ -41,10 +41,6 @@ pub(crate) struct PlanInputs<'a, E: Executor> {
     pub reserved_range_work: u64,
     /// The lowest free logical time.
     pub start_lt: u64,
-    /// Externals that follow the internal messages in their senders' slots. Only version 1 has any.
-    pub externals: &'a [E::External],
-    /// Whether the header can name any number of congested accounts.
-    pub has_v4_rules: bool,
 }
 
 /// A block's internal messages, and the position after them.
@@ -94,9 +90,6 @@ pub(crate) fn plan_queue<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<Queu
         used_work: 0,
         start_lt: inputs.start_lt,
     };
-    let externals = planner
-        .buffers
-        .open_senders(inputs.executor, inputs.externals);
     let queue_work = inputs.queue_work;
     for &range in &inputs.position.open_ranges {
         let buffer = planner.buffers.open(&range.account.0);
@@ -113,9 +106,8 @@ pub(crate) fn plan_queue<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<Queu
         cursor,
     };
     let progress = planner.summarize_progress(&position, &reading, &unread);
-    let (accounts, mut messages) = (planner.buffers.addresses, planner.buffers.internals);
+    let (accounts, messages) = (planner.buffers.addresses, planner.buffers.internals);
     let internal_count = messages.len() as u32;
-    messages.extend(externals);
     let (segments, start_lt) = (planner.segments.list, planner.start_lt);
     Ok(QueuePlan {
         schedule: Schedule::pack(accounts, &messages, segments, start_lt, inputs.limits),

@@ -54,15 +54,8 @@ impl<E: Executor> Planner<'_, E> {
         let backlog_count = pending_count + unread.count;
         let (congested_accounts, unlisted_filters) = self.list_congested_accounts();
         let was_congested = self.inputs.parent.progress.is_shard_congested;
-        let internal_count = self.buffers.internals.len() as u64;
-        // Without a filter, the backlog of more than MAX_LISTED accounts is the shard's.
-        let has_many_ranges = !self.inputs.has_v4_rules
-            && (unlisted_filters.is_some()
-                || (was_congested && position.open_ranges.len() > Progress::MAX_LISTED));
         let shard_admit_count = if unread.is_truncated {
             Some(0)
-        } else if has_many_ranges {
-            Some(compute_admit_count(internal_count, backlog_count))
         } else {
             is_congested(was_congested, reading.passed_count, unread.count)
                 .then(|| compute_admit_count(reading.passed_count, unread.count))
@@ -76,9 +69,7 @@ impl<E: Executor> Planner<'_, E> {
             shard_admit_count: shard_admit_count.unwrap_or(0),
             congested_accounts,
             forwarding_edges: Vec::new(),
-            filters: unlisted_filters
-                .filter(|_| self.inputs.has_v4_rules)
-                .unwrap_or_default(),
+            filters: unlisted_filters.unwrap_or_default(),
         }
     }
 
@@ -100,8 +91,7 @@ impl<E: Executor> Planner<'_, E> {
         };
         let listed_count = match candidates.len() {
             count @ ..=Progress::MAX_LISTED => count,
-            _ if self.inputs.has_v4_rules => Progress::MAX_LISTED_WITH_FILTER,
-            _ => Progress::MAX_LISTED,
+            _ => Progress::MAX_LISTED_WITH_FILTER,
         };
         let (listed, unlisted) = candidates.split_at(listed_count);
         let mut listed = Vec::from_iter(listed.iter().map(describe));

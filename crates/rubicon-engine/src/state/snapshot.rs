@@ -1,10 +1,8 @@
 //! Snapshots of a shard's final state.
 //!
 //! ```text
-//! snapshot = version:u8(2) borsh(header) borsh(position) (address:32 account){account_count}
+//! snapshot = format:u8(5) borsh(header) borsh(position) (address:32 account){account_count}
 //! ```
-//!
-//! Version 1 differs only in its header.
 
 use std::io::{self, Write};
 

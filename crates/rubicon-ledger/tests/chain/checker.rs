@@ -120,7 +120,7 @@ impl Checker {
                 TracedSource::External { input_index, .. } => (input_index, 1),
                 TracedSource::Internal { .. } => (header.leading_external_count, 0),
             };
-            assert!(header.epoch == 0 || external_count == expected_count);
+            assert_eq!(external_count, expected_count);
             external_count += added_count;
         }
     }

@@ -53,7 +53,6 @@ fn draw_u64(random: &mut StdRng) -> u64 {
 /// A block with a plain payment, a repeated recipient, a reference, a payout and a closure.
 fn create_fixture() -> (AccountDirectory, PaymentsBlock) {
     let mut chain = Chain::new(1, 6, EXECUTOR, &Limits::default());
-    chain.set_epoch(1);
     chain.submit(0, create_transfers([(1, 10)]));
     let content = chain.create_content(2, create_transfers([(1, 300)]));
     chain.submit_content(&PaymentContent {
@@ -130,35 +129,32 @@ fn nonce_adds_only_its_own_bytes_to_a_compact_batch() {
 }
 
 #[test]
-fn slices_of_every_version_expand_to_the_same_bytes() {
-    for epoch in [0, 1, 2, 3] {
-        let mut random = StdRng::seed_from_u64(1);
-        let mut chain = Chain::new(3, 40, EXECUTOR, &Limits::default());
-        chain.set_epoch(epoch);
-        let mut bounce_count = 0;
-        for _ in 0..12 {
-            (0..100).for_each(|_| chain.submit_random(&mut random, 40));
-            for max_fee in [2, 2, 0, u64::MAX].into_iter().filter(|_| epoch >= 2) {
-                let content = chain.create_content(30, create_transfers([(31, 1)]));
-                chain.submit_content(&PaymentContent {
-                    max_fee: Some(max_fee),
-                    nonce: (epoch == 3).then(|| random.random()),
-                    ..content
-                });
-            }
-            for block in chain.run_tick() {
-                for (_, slice) in block.diff.iter() {
-                    let expanded = expand_slice(&compress_slice(&block, slice), MAX_BYTES);
-                    assert_eq!(expanded.as_ref(), Some(slice.as_bytes()));
-                    bounce_count += slice
-                        .iter()
-                        .filter(|message| message.payload[0] == 1)
-                        .count();
-                }
+fn slices_expand_to_the_same_bytes() {
+    let mut random = StdRng::seed_from_u64(1);
+    let mut chain = Chain::new(3, 40, EXECUTOR, &Limits::default());
+    let mut bounce_count = 0;
+    for _ in 0..12 {
+        (0..100).for_each(|_| chain.submit_random(&mut random, 40));
+        for max_fee in [2, 2, 0, u64::MAX] {
+            let content = chain.create_content(30, create_transfers([(31, 1)]));
+            chain.submit_content(&PaymentContent {
+                max_fee: Some(max_fee),
+                nonce: (max_fee == 2).then(|| random.random()),
+                ..content
+            });
+        }
+        for block in chain.run_tick() {
+            for (_, slice) in block.diff.iter() {
+                let expanded = expand_slice(&compress_slice(&block, slice), MAX_BYTES);
+                assert_eq!(expanded.as_ref(), Some(slice.as_bytes()));
+                bounce_count += slice
+                    .iter()
+                    .filter(|message| message.payload[0] == 1)
+                    .count();
             }
         }
-        assert!(bounce_count > 0);
     }
+    assert!(bounce_count > 0);
 }
 
 #[test]

@@ -1,7 +1,6 @@
 //! A change of the fee neither overcharges a payment nor locks an account.
 
-use rubicon_engine::BuildError;
-use rubicon_ledger::{Action, KeySet, Outcome, PaymentContent, Payments};
+use rubicon_ledger::{Action, Outcome, PaymentContent, Payments};
 use rubicon_types::Limits;
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
@@ -29,31 +28,8 @@ fn payment_above_its_max_fee_changes_nothing_until_the_fee_falls() {
 }
 
 #[test]
-fn version_2_block_cannot_contain_the_fields_of_version_3() {
+fn nonce_changes_only_the_id() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(1);
-    for (max_fee, uses_key_sequence) in [(Some(9), false), (None, true)] {
-        let action = Action::SetKeys(KeySet::new(1, vec![get_address(1)]));
-        let content = PaymentContent {
-            max_fee,
-            uses_key_sequence,
-            allow_gaps: false,
-            ..chain.create_content(0, action)
-        };
-        chain.submit_content(&content);
-        let (inputs, shard) = (chain.take_inputs(0), &mut chain.shards[0]);
-        let result = (shard.engine).build_block(&mut shard.state, &inputs, &shard.queue, None);
-        assert_eq!(
-            result.err(),
-            Some(BuildError::UnsupportedExternal(*seal(&content).id()))
-        );
-    }
-}
-
-#[test]
-fn nonce_changes_only_the_id_and_needs_version_4() {
-    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(2);
     let content = chain.create_content(0, create_transfers([(1, 5)]));
     let [first, second] = [1, u64::MAX].map(|nonce| PaymentContent {
         max_fee: Some(9),
@@ -64,21 +40,12 @@ fn nonce_changes_only_the_id_and_needs_version_4() {
     assert_ne!(seal(&first).id(), seal(&second).id());
 
     chain.submit_content(&first);
-    let (inputs, shard) = (chain.take_inputs(0), &mut chain.shards[0]);
-    let result = (shard.engine).build_block(&mut shard.state, &inputs, &shard.queue, None);
-    assert_eq!(
-        result.err(),
-        Some(BuildError::UnsupportedExternal(*seal(&first).id()))
-    );
-
-    chain.set_epoch(3);
-    chain.submit_content(&first);
     chain.drain();
     assert_eq!(chain.get_account(1).unwrap().balance, OPENING_BALANCE + 5);
 }
 
 #[test]
-fn forwarding_account_keeps_the_current_fee_from_version_3() {
+fn forwarding_account_keeps_the_current_fee() {
     let create_rule = |share_basis_points| Action::SetForwarding {
         target: get_address(1),
         share_basis_points,
@@ -87,18 +54,13 @@ fn forwarding_account_keeps_the_current_fee_from_version_3() {
     chain.submit(0, create_transfers([(2, EXECUTOR.fee)]));
     chain.drain();
     chain.submit(2, create_rule(10_000));
-    for (protocol_version, fee, amount, kept, forwarded) in [
-        (2, 2, 100, 0, 100),
-        (3, 2, 1, 1, 100),
-        (3, 2, 100, 2, 199),
-        (3, 2, 100, 2, 299),
-        (3, 50, 100, 50, 351),
+    for (fee, amount, kept, forwarded) in [
+        (2, 1, 1, 0),
+        (2, 100, 2, 99),
+        (2, 100, 2, 199),
+        (50, 100, 50, 251),
     ] {
-        chain.set_executor(Payments {
-            protocol_version,
-            fee,
-            ..EXECUTOR
-        });
+        chain.set_executor(Payments { fee, ..EXECUTOR });
         chain.submit(0, create_transfers([(2, amount)]));
         chain.drain();
         let balances = [2, 1].map(|index| chain.get_account(index).unwrap().balance);

@@ -1,13 +1,13 @@
 //! Stored formats: golden bytes, sizes, and decoders on damaged input.
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_ledger::{Account, Payments, PaymentsBlock, PaymentsState};
+use rubicon_ledger::{Payments, PaymentsBlock, PaymentsState};
 use rubicon_types::{Hash, Header, Limits, TraceEvent, TracedSource, encode};
 
 use crate::harness::{Chain, EXECUTOR, create_transfers, write_snapshot};
 
 /// A block with every kind of content, and its parent's state.
-fn create_fixture(epoch: u32) -> (Chain, PaymentsState, PaymentsBlock) {
+fn create_fixture() -> (Chain, PaymentsState, PaymentsBlock) {
     let limits = Limits {
         account_quota_work: 8,
         max_account_work: 40,
@@ -22,7 +22,6 @@ fn create_fixture(epoch: u32) -> (Chain, PaymentsState, PaymentsBlock) {
         },
         &limits,
     );
-    chain.set_epoch(epoch);
     chain.submit(1, rubicon_ledger::Action::Close);
     chain.submit(
         2,
@@ -68,39 +67,8 @@ pub fn list_mutations(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
 }
 
 #[test]
-fn record_and_snapshot_match_their_golden_hashes() {
-    let hash_fixture = |epoch| {
-        let (chain, _, block) = create_fixture(epoch);
-        [&block.record[..], &write_snapshot(&chain.shards[0].state)]
-            .map(|bytes| Hash::of(bytes).to_string())
-    };
-    assert_eq!(
-        hash_fixture(1),
-        [
-            "0c541b780c1711ae29317aa335b12589792366d0fc28aed44e8b9012275dea68",
-            "57794736db875a9e50d15c425808495591c3c21d070c0f56edb5f15edae0f5c2"
-        ]
-    );
-    assert_eq!(
-        hash_fixture(0),
-        [
-            "9a6720b78b7ff38b7bcb2aa7474f02f7ffebbaa4fd1668cc6f833155471f6a99",
-            "3a89058e6c60604490586b6cba9f82004a011948507f7347701bc0b337cb5234"
-        ]
-    );
-    assert_eq!(
-        Account::new(0x0102).to_bytes(),
-        [0, 2, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]
-    );
-}
-
-#[test]
 fn groups_hash_follows_from_the_trace() {
-    [1, 2].into_iter().for_each(check_groups_hash);
-}
-
-fn check_groups_hash(epoch: u32) {
-    let (chain, parent, block) = create_fixture(epoch);
+    let (chain, parent, block) = create_fixture();
     let shard = &chain.shards[0];
     let trace = shard
         .engine
@@ -116,7 +84,6 @@ fn check_groups_hash(epoch: u32) {
         TraceEvent::Slot(account) => encode(&(1u8, account)),
         TraceEvent::Message(message) => match message.source {
             TracedSource::External { .. } => panic!("an external is in a group of the queue"),
-            TracedSource::Internal { key, .. } if epoch == 1 => encode(&(3u8, key)),
             TracedSource::Internal {
                 key,
                 emitted_lt,
@@ -143,7 +110,7 @@ fn check_groups_hash(epoch: u32) {
 
 #[test]
 fn damaged_record_is_refused_or_has_another_header() {
-    let (chain, parent, block) = create_fixture(1);
+    let (chain, parent, block) = create_fixture();
     let engine = &chain.shards[0].engine;
     for record in list_mutations(&block.record) {
         let decoded = engine.decode_block(record.into(), block.externals.clone());
@@ -175,7 +142,7 @@ fn damaged_record_is_refused_or_has_another_header() {
 
 #[test]
 fn damaged_body_under_a_matching_hash_never_changes_the_state() {
-    let (chain, mut state, block) = create_fixture(1);
+    let (chain, mut state, block) = create_fixture();
     let (shard, expected) = (&chain.shards[0], write_snapshot(&state));
     let body_offset = block.header.encode_prefix(&block.position).len();
     for body in list_mutations(&block.record[body_offset..]) {
@@ -212,7 +179,7 @@ fn damaged_body_under_a_matching_hash_never_changes_the_state() {
 
 #[test]
 fn damaged_snapshot_is_refused_or_has_another_header() {
-    let (chain, _, block) = create_fixture(1);
+    let (chain, _, block) = create_fixture();
     for snapshot in list_mutations(&write_snapshot(&chain.shards[0].state)) {
         assert!(
             !PaymentsState::from_snapshot(&snapshot)

@@ -16,7 +16,7 @@ use crate::checker::{Checker, sum_postings};
 
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const EXECUTOR: Payments = Payments {
-    protocol_version: 3,
+    protocol_version: rubicon_types::PROTOCOL_VERSION,
     fee: 2,
     min_expiry_without_max_fee_ms: 0,
     max_payment_lifetime_ms: 1_000_000,
@@ -38,7 +38,7 @@ pub fn get_address(index: u32) -> Address {
     } else {
         address.0[..4].copy_from_slice(&index.to_le_bytes());
     }
-    address
+    rubicon_ledger::find_public_key(address)
 }
 
 pub fn seal(content: &PaymentContent) -> SignedPayment {
@@ -103,7 +103,6 @@ impl Chain {
     pub fn new(shard_count: u8, account_count: u32, executor: Payments, limits: &Limits) -> Self {
         let addresses: Vec<_> = (0..account_count).map(get_address).collect();
         let config = EpochConfig {
-            protocol_version: 1,
             limits: limits.clone(),
             ..EpochConfig::new(shard_count)
         };
@@ -131,22 +130,11 @@ impl Chain {
         }
     }
 
-    /// Builds the following blocks in `epoch`, under protocol version `epoch + 1`.
-    pub fn set_epoch(&mut self, epoch: u32) {
-        self.set_executor(Payments {
-            protocol_version: epoch + 1,
-            ..*self.shards[0].engine.executor()
-        });
-    }
-
-    /// Builds the following blocks with `executor`, in the epoch of its protocol version.
+    /// Builds the following blocks with `executor`.
     pub fn set_executor(&mut self, executor: Payments) {
-        let epoch = executor.protocol_version - 1;
         let defaults = EpochConfig::new(self.shards.len() as u8);
         for (shard, Shard { engine, .. }) in (0..).map(ShardId).zip(&mut self.shards) {
             let config = EpochConfig {
-                epoch,
-                protocol_version: executor.protocol_version,
                 limits: engine.limits().clone(),
                 ..defaults.clone()
             };

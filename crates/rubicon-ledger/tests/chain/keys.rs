@@ -222,7 +222,6 @@ fn leaf_and_proof_of_expiry_name_the_counter() {
         (Counter::Keys, Counter::Payments),
     ] {
         let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-        chain.set_epoch(3);
         let [used, unused] = [used_counter, unused_counter].map(|counter| {
             seal(&PaymentContent {
                 uses_key_sequence: counter == Counter::Keys,
@@ -282,12 +281,7 @@ fn create_key_sequence_transfer(chain: &mut Chain, sequence: u64, amount: u64) -
 #[test]
 fn account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(3);
     let content = create_key_sequence_transfer(&mut chain, 0, 5);
-    assert_eq!(
-        [2, 3, 4].map(|version| seal(&content).is_supported_in(version)),
-        [false, false, true]
-    );
     chain.submit_content(&content);
     assert_eq!(
         chain.run_tick()[0].outcomes[..],
@@ -299,15 +293,15 @@ fn account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence() {
 #[test]
 fn account_that_version_1_left_at_the_last_sequence_can_pay() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(rubicon_types::v1::EPOCH);
+    let mut exhausted = Account::new(OPENING_BALANCE);
+    exhausted.next_sequence = u64::MAX;
+    let accounts = [
+        (get_address(0), exhausted),
+        (get_address(1), Account::new(OPENING_BALANCE)),
+    ];
+    chain.shards[0].state =
+        rubicon_ledger::PaymentsState::from_genesis_accounts(rubicon_types::ShardId(0), accounts);
     let skipped = chain.create_content(0, create_transfers([(1, 7)]));
-    let jump = PaymentContent {
-        sequence: u64::MAX - 1,
-        ..chain.create_content(0, create_transfers([(1, 5)]))
-    };
-    chain.submit_content(&jump);
-    assert_eq!(chain.run_tick()[0].outcomes[0], u8::from(Outcome::Executed));
-    chain.set_epoch(3);
     let balance = chain.get_account(0).unwrap().balance;
     let [first, rival, last] = [(0, 10), (0, 11), (1, balance - 10 - 2 * EXECUTOR.fee)]
         .map(|(sequence, amount)| create_key_sequence_transfer(&mut chain, sequence, amount));
@@ -337,7 +331,7 @@ fn account_that_version_1_left_at_the_last_sequence_can_pay() {
     assert_eq!(chain.get_account(0).unwrap().balance, 0);
     assert_eq!(
         chain.get_account(1).unwrap().balance,
-        OPENING_BALANCE + 5 + balance - 2 * EXECUTOR.fee
+        OPENING_BALANCE + balance - 2 * EXECUTOR.fee
     );
 
     // The emptied account can still replace its keys, once.

@@ -4,7 +4,7 @@ use rubicon_ledger::{
     Account, Action, MAX_GAP_SEQUENCE, OpeningRule, Outcome, PaymentContent, Payments, Recipient,
     Transfer, TransferKind,
 };
-use rubicon_types::{Address, Hash, Limits, v1};
+use rubicon_types::{Address, Hash, Limits};
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
 
@@ -212,22 +212,6 @@ fn small_credit_to_a_new_account_bounces_once_the_shard_is_large() {
 }
 
 #[test]
-fn version_1_blocks_keep_their_rules_and_their_unsafe_credits_bounce_later() {
-    let mut chain = create_chain();
-    chain.set_epoch(v1::EPOCH);
-    let failing = PaymentContent {
-        sequence: u64::MAX - 1,
-        ..chain.create_content(0, create_transfers([(1, u64::MAX)]))
-    };
-    assert_eq!(execute(&mut chain, &failing), Outcome::InsufficientFunds);
-    let unsafe_payment = chain.create_content(1, create_unsafe_transfer());
-    assert_eq!(execute(&mut chain, &unsafe_payment), Outcome::Executed);
-    chain.set_epoch(1);
-    chain.drain();
-    assert_eq!([0, 1].map(|account| get_gain(&chain, account)), [0, -2]);
-}
-
-#[test]
 fn closed_account_bounces_credits_but_accepts_bounces() {
     let mut chain = create_chain();
     chain.submit(0, Action::Close);
@@ -289,34 +273,19 @@ fn execution_rounds_chain_the_digest() {
 }
 
 #[test]
-fn credit_to_an_address_that_is_no_public_key_bounces_from_version_4() {
-    let find_recipient = |is_key: bool| {
-        (1000..)
-            .find(|index| rubicon_ledger::check_public_key(&get_address(*index)).is_ok() == is_key)
-            .unwrap()
-    };
-    let (no_key, key) = (find_recipient(false), find_recipient(true));
-    for (epoch, expected_balance) in [(2, Some(5)), (3, None)] {
-        let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
-        chain.set_epoch(epoch);
-        chain.submit(0, create_transfers([(no_key, 5), (key, 7)]));
-        chain.drain();
-        let get_balance = |index| chain.get_account(index).map(|account| account.balance);
-        assert_eq!(get_balance(no_key), expected_balance, "epoch {epoch}");
-        assert_eq!(get_balance(key), Some(7));
-        let debit = 2 * EXECUTOR.fee + 7 + expected_balance.unwrap_or(0);
-        assert_eq!(get_balance(0), Some(OPENING_BALANCE - debit));
-    }
-}
-
-#[test]
-fn test_version_of_release_0_5_0_keeps_the_rules_of_version_3() {
-    for (protocol_version, expected) in [(1_000_000, 3), (1_000_004, 4)] {
-        let config = rubicon_types::EpochConfig {
-            protocol_version,
-            ..rubicon_types::EpochConfig::new(1)
-        };
-        assert_eq!(Payments::new(&config).protocol_version, expected);
-        assert_eq!(config.has_v4_rules(), expected == 4);
-    }
+fn credit_to_an_address_that_is_no_public_key_bounces() {
+    let is_no_key = |address: &Address| rubicon_ledger::check_public_key(address).is_err();
+    let no_key = (2..)
+        .map(|byte| Address([byte; 32]))
+        .find(is_no_key)
+        .unwrap();
+    let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+    let recipients = [(no_key, 5), (get_address(1000), 7)]
+        .map(|(address, amount)| rubicon_ledger::Recipient { address, amount });
+    chain.submit(0, Action::Transfers(recipients.into()));
+    chain.drain();
+    let get_balance = |index| chain.get_account(index).map(|account| account.balance);
+    assert_eq!(chain.shards[0].state.get_final_account(&no_key), None);
+    assert_eq!(get_balance(1000), Some(7));
+    assert_eq!(get_balance(0), Some(OPENING_BALANCE - 2 * EXECUTOR.fee - 7));
 }

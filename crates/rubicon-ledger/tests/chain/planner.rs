@@ -205,6 +205,9 @@ fn admit_count_keeps_a_hot_account_busy_with_a_short_backlog() {
 
 #[test]
 fn throttles_of_two_overloaded_shards_lift() {
+    let is_throttled = |progress: &Progress| {
+        progress.is_shard_congested || !progress.congested_accounts.is_empty()
+    };
     // With a quota of 0 every account has a range, and there are more than a header can list.
     for account_quota_work in [0, 20_000] {
         let limits = Limits {
@@ -220,7 +223,7 @@ fn throttles_of_two_overloaded_shards_lift() {
             chain
                 .run_tick()
                 .iter()
-                .all(|block| block.header.progress.is_shard_congested)
+                .all(|block| is_throttled(&block.header.progress))
         );
         assert_eq!(
             chain.checker.peak_open_ranges > Progress::MAX_LISTED,
@@ -228,11 +231,10 @@ fn throttles_of_two_overloaded_shards_lift() {
         );
         chain.drain();
         assert!(
-            chain.shards.iter().all(|shard| !shard
-                .state
-                .final_header()
-                .progress
-                .is_shard_congested)
+            chain
+                .shards
+                .iter()
+                .all(|shard| !is_throttled(&shard.state.final_header().progress))
         );
     }
 }
@@ -262,27 +264,24 @@ fn header_lists_forwarding_edges_heaviest_first_but_no_bounces() {
 }
 
 #[test]
-fn header_lists_ended_forwarding_rules_from_version_4() {
-    for (epoch, expected) in [(2, vec![]), (3, vec![0, 2, 4])] {
-        let mut chain = Chain::new(2, 10, EXECUTOR, &Limits::default());
-        chain.set_epoch(epoch);
-        let forward = |target, share_basis_points| Action::SetForwarding {
-            target: get_address(target),
-            share_basis_points,
-        };
-        for account in [0, 2, 4, 6] {
-            chain.submit(account, forward(3, 10_000));
-        }
-        assert_eq!(chain.run_tick()[0].header.progress.forwarding_edges, []);
-        chain.submit(0, forward(3, 0));
-        chain.submit(2, forward(5, 10_000));
-        chain.submit(4, Action::Close);
-        chain.submit(6, forward(3, 5_000));
-        let progress = &chain.run_tick()[0].header.progress;
-        assert_eq!(progress.forwarding_edges, []);
-        let expected = AddressFilter::new(expected.into_iter().map(get_address));
-        assert_eq!(progress.filters.ended_rules, expected);
+fn header_lists_ended_forwarding_rules() {
+    let mut chain = Chain::new(2, 10, EXECUTOR, &Limits::default());
+    let forward = |target, share_basis_points| Action::SetForwarding {
+        target: get_address(target),
+        share_basis_points,
+    };
+    for account in [0, 2, 4, 6] {
+        chain.submit(account, forward(3, 10_000));
     }
+    assert_eq!(chain.run_tick()[0].header.progress.forwarding_edges, []);
+    chain.submit(0, forward(3, 0));
+    chain.submit(2, forward(5, 10_000));
+    chain.submit(4, Action::Close);
+    chain.submit(6, forward(3, 5_000));
+    let progress = &chain.run_tick()[0].header.progress;
+    assert_eq!(progress.forwarding_edges, []);
+    let expected = AddressFilter::new([0, 2, 4].into_iter().map(get_address));
+    assert_eq!(progress.filters.ended_rules, expected);
 }
 
 #[test]
@@ -293,7 +292,6 @@ fn header_with_the_largest_filters_is_no_larger_than_one_with_full_lists() {
         ..Limits::default()
     };
     let mut chain = Chain::new(1, 2_400, EXECUTOR, &limits);
-    chain.set_epoch(3);
     let forward = |share_basis_points| Action::SetForwarding {
         target: get_address(0),
         share_basis_points,
@@ -335,7 +333,6 @@ pub(crate) fn count_bounce_edges(sender_count: usize) -> usize {
         ..Limits::default()
     };
     let mut chain = Chain::new(1, 1_000, EXECUTOR, &limits);
-    chain.set_epoch(3);
     let mut accounts = Vec::from_iter(0..1_000);
     accounts.sort_by_key(|account| get_address(*account));
     let (forwarders, others) = accounts.split_at(200);
@@ -371,20 +368,16 @@ fn heavier_edges_do_not_displace_the_bounce_edges_of_congested_accounts() {
 }
 
 #[test]
-fn forward_to_the_account_itself_is_no_edge_from_version_4() {
-    for (epoch, expected_count) in [(2, 1), (3, 0)] {
-        let mut chain = Chain::new(2, 4, EXECUTOR, &Limits::default());
-        chain.set_epoch(epoch);
-        let rule = Action::SetForwarding {
-            target: get_address(0),
-            share_basis_points: 10_000,
-        };
-        chain.submit(0, rule);
-        chain.submit_transfers(1, 0, 2);
-        chain.run_tick();
-        let edge_count = chain.run_tick()[0].header.progress.forwarding_edges.len();
-        assert_eq!(edge_count, expected_count);
-    }
+fn forward_to_the_account_itself_is_no_edge() {
+    let mut chain = Chain::new(2, 4, EXECUTOR, &Limits::default());
+    let rule = Action::SetForwarding {
+        target: get_address(0),
+        share_basis_points: 10_000,
+    };
+    chain.submit(0, rule);
+    chain.submit_transfers(1, 0, 2);
+    chain.run_tick();
+    assert_eq!(chain.run_tick()[0].header.progress.forwarding_edges, []);
 }
 
 #[test]

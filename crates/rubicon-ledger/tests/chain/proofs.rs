@@ -181,26 +181,6 @@ fn settlement_is_provable_at_once_behind_more_ranges_than_a_header_lists() {
 }
 
 #[test]
-fn credit_that_version_1_executed_is_never_proved_as_accepted() {
-    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
-    chain.set_epoch(v1::EPOCH);
-    chain.submit(0, create_transfers([(1, 5)]));
-    let mut blocks = run_ticks(&mut chain, 3);
-    chain.set_epoch(1);
-    blocks.extend(run_ticks(&mut chain, 3));
-    let credits = get_credits(&blocks[0], 0);
-    assert!(
-        !blocks
-            .iter()
-            .any(|block| block.header.has_accepted(&get_address(1), &credits.source))
-    );
-    assert_eq!(
-        prove_settlement(&blocks, &credits).verify(&credits),
-        Err(SettlementError::Unprovable)
-    );
-}
-
-#[test]
 fn leaves_commit_to_the_sequence_numbers_and_fees_that_were_used() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
     chain.submit(1, create_transfers([(0, 1), (0, 1)]));

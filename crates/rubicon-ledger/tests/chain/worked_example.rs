@@ -71,7 +71,6 @@ fn worked_example_matches_the_engine() {
         ..Limits::default()
     };
     let mut chain = Chain::new(2, 8, EXECUTOR, &limits);
-    chain.set_epoch(2);
     let get_balance = |chain: &Chain, account| chain.get_account(account).unwrap().balance;
 
     // Block 1.

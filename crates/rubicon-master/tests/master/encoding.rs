@@ -72,6 +72,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[550c38e4b92f, b169e8818bca, 2aeda59acabc, c6e5c90a503f]"
+        "[2e9df5eb1a56, 43dfbbd2807d, bf26466958b9, c6e5c90a503f]"
     );
 }

@@ -194,36 +194,17 @@ fn change_and_revisions_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[6106178ceaa5, e0373175743f, b905c63d978a]"
+        "[6106178ceaa5, e0373175743f, 782a95bc997f]"
     );
 }
 
 #[test]
-fn version_3_adds_the_opening_rule_and_a_minimum_for_limits() {
+fn change_sets_the_opening_rule_and_needs_usable_limits() {
     let mut change = ConfigChange::new(&create_epoch(), &Revisions::default());
-    let fields = rubicon_types::encode(&(change.next.fee, &change.next.limits, &change.next.money));
-    (
-        change.next.free_account_count,
-        change.next.min_opening_amount,
-    ) = (7, 9);
-    for (version, tag, rule) in [
-        (2, 0, vec![]),
-        (3, 0x80, [7, 9].map(u64::to_le_bytes).concat()),
-    ] {
-        (
-            change.previous.protocol_version,
-            change.next.protocol_version,
-        ) = (version, version);
-        assert_eq!(change.validate().is_ok(), version == 3);
-        let bytes = [&[5, 0, 0, 0, 0, 0, 0, tag], &fields[..], &rule].concat();
-        assert_eq!(rubicon_types::encode(&change.to_revision(5)), bytes);
-        assert_eq!(rubicon_types::decode(&bytes), Ok(change.to_revision(5)));
-
-        let mut unusable = ConfigChange {
-            next: change.previous.clone(),
-            ..change.clone()
-        };
-        unusable.next.limits.max_external_bytes = 24;
-        assert_eq!(unusable.validate().is_ok(), version == 2);
-    }
+    change.next.free_account_count = 7;
+    change.next.min_opening_amount = 9;
+    assert_eq!(change.validate(), Ok(()));
+    assert_eq!(change.to_revision(5).opening_rule, Some((7, 9)));
+    change.next.limits.max_external_bytes = 24;
+    assert!(change.validate().is_err());
 }

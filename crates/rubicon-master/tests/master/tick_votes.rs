@@ -262,7 +262,7 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.default_hashes.values_mut()).for_each(|hash| *hash = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[6f49cf3349e7, 72e217feaee9]");
+    assert_eq!(format!("{digests:?}"), "[2d85390c4969, bbba1fde11ab]");
 }
 
 #[test]

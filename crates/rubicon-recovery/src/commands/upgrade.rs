@@ -9,7 +9,7 @@ use rubicon_runtime::Runtime;
 use rubicon_types::{PROTOCOL_VERSION, StartReason};
 
 use super::epoch_plan::{ApprovalArguments, describe_plan, print_proposal, run_on_deployment};
-use crate::{Plan, Recoverable, abandon_upgrade, upgrade_local_chain};
+use crate::{Plan, Upgradable, abandon_upgrade, upgrade_local_chain};
 
 // A doc comment would replace the help text of the subcommand that holds this.
 #[allow(missing_docs)]
@@ -59,7 +59,7 @@ pub enum Step {
 
 impl UpgradeCommand {
     /// Runs the selected step on a chain of `application`, and prints its result.
-    pub fn run(self, application: &impl Recoverable) -> Result<()> {
+    pub fn run(self, application: &impl Upgradable) -> Result<()> {
         run_on_deployment(&self.deployment, async |runtime, deployment| {
             let step = self.step.unwrap_or(Step::Resume);
             run_step(application, runtime, deployment, step).await
@@ -68,7 +68,7 @@ impl UpgradeCommand {
 }
 
 async fn run_step(
-    application: &impl Recoverable,
+    application: &impl Upgradable,
     runtime: &Runtime,
     deployment: &Deployment,
     step: Step,

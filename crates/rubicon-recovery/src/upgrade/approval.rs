@@ -13,13 +13,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
-use rubicon_engine::Application;
 use rubicon_master::FinalityVerifier;
 use rubicon_store::{FileDisk, OldDisk};
 use rubicon_types::{Approval, SecretKey};
 
 use super::{
-    has_upgrade_start,
+    Upgradable, has_upgrade_start,
     old_chain::OldChain,
     old_logs::{OldKind, OldLogs},
 };
@@ -37,7 +36,7 @@ impl Plan {
     /// that the plan keeps every block that may be final, and writes a pending approval.
     pub async fn approve_upgrade(
         &self,
-        application: &impl Application,
+        application: &impl Upgradable,
         keys: &[SecretKey],
     ) -> Result<()> {
         check_stopped(&self.deployment)?;
@@ -161,10 +160,10 @@ impl Plan {
                 "the plan ends at consensus view {view}, but this validator has a vote to finalize view {vote_view}; run the earlier release until it finalizes a block, and propose again"
             );
             for (_, own) in logs.list_last_final_blocks(genesis) {
-                let (height, hash) = (own.block.height, own.block.hash());
+                let (height, hash) = (own.summary.height, own.hash());
                 ensure!(
-                    (chain.blocks.get(&height)).is_none_or(|planned| planned.block.hash() == hash)
-                        || finality.verify_block(&own).is_err(),
+                    (chain.blocks.get(&height)).is_none_or(|planned| planned.hash() == hash)
+                        || !own.is_final(&finality),
                     "the plan conflicts with the final master block {height}; run `rubicon recover` of the earlier release"
                 );
             }

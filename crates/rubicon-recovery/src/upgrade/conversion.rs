@@ -5,18 +5,18 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use rayon::prelude::*;
-use rubicon_engine::{
-    Application, Block, BlockInputs, Engine, InboundQueue, InboundSlice, Segment, ShardState,
-};
+use rubicon_engine::{Block, BlockInputs, Engine, InboundQueue, InboundSlice, Segment, ShardState};
 use rubicon_master::{FinalMasterBlock, MasterState};
 use rubicon_replica::ShardStore;
 use rubicon_store::Store;
 use rubicon_types::{
-    BaseConfig, Epoch, EpochConfig, EpochStart, Hash, PROTOCOL_VERSION, ShardId, ShardSet, Slice,
-    StartReason, StateRoots, Upgrade,
+    BaseConfig, Epoch, EpochConfig, EpochStart, Genesis, PROTOCOL_VERSION, ShardId, ShardSet,
+    Slice, StartReason, StateRoots, Upgrade,
 };
 
-use super::{SOURCE_ADVICE, old_chain::OldChain, old_logs::OldLogs, old_shard::OldShard};
+use super::{
+    SOURCE_ADVICE, Upgradable, old_chain::OldChain, old_logs::OldLogs, old_shard::OldShard,
+};
 
 const MAX_PENDING_BYTES: u64 = 64 << 20;
 
@@ -24,7 +24,7 @@ const MAX_PENDING_BYTES: u64 = 64 << 20;
 type Outbox = BTreeMap<(u64, u64, ShardId), Slice>;
 
 /// The chain after an upgrade. It depends only on the old chain, so every approver gets the same.
-pub(super) struct Conversion<A: Application> {
+pub(super) struct Conversion<A: Upgradable> {
     pub start: EpochStart,
     /// The state after the last of `master_blocks`.
     pub state: Arc<MasterState>,
@@ -32,27 +32,25 @@ pub(super) struct Conversion<A: Application> {
     shards: Vec<ConvertedShard<A>>,
 }
 
-struct ConvertedShard<A: Application> {
+struct ConvertedShard<A: Upgradable> {
     /// The conversion block, and those that follow it.
     blocks: Vec<Arc<Block<A::Executor>>>,
     state: ShardState<A::Executor>,
 }
 
-/// Restores the last old state of each shard of `chain`, whose latest epoch is `previous`.
-pub(super) fn restore_shards<'a, A: Application>(
+/// Restores the last old state of each shard of `chain`.
+pub(super) fn restore_shards<'a, A: Upgradable>(
     application: &A,
     logs: &'a OldLogs,
-    chain_id: Hash,
-    previous: &Epoch,
+    genesis: &Genesis,
     chain: &OldChain,
 ) -> Result<Vec<OldShard<'a, A>>> {
-    let config = previous.config.to_unrevised_config();
     (chain.headers.par_iter())
-        .map(|tip| OldShard::restore(application, logs, chain_id, &config, tip))
+        .map(|tip| OldShard::restore(application, logs, genesis, tip))
         .collect()
 }
 
-impl<A: Application> Conversion<A> {
+impl<A: Upgradable> Conversion<A> {
     /// Continues `chain`, whose latest epoch is `previous`, from `old_shards`.
     pub fn build(
         application: &A,
@@ -155,7 +153,7 @@ impl<A: Application> Conversion<A> {
     }
 }
 
-impl<A: Application> ConvertedShard<A> {
+impl<A: Upgradable> ConvertedShard<A> {
     /// Converts the accounts, and runs every message of `queue`. The last block needs no old slice.
     fn build(
         application: &A,
@@ -171,8 +169,7 @@ impl<A: Application> ConvertedShard<A> {
         };
         let tip = old_shard.get_tip();
         let engine = create_engine(tip.master_ref);
-        let (block, mut state) =
-            old_shard.convert_accounts(|accounts| engine.convert_state(tip, accounts))?;
+        let (block, mut state) = engine.convert_state(tip, old_shard.into_accounts())?;
         let mut blocks = vec![Arc::new(block)];
         // The planner advances in every block, so this ends.
         while blocks.len() == 1
@@ -191,7 +188,7 @@ impl<A: Application> ConvertedShard<A> {
 }
 
 /// Reads each slice of `source` that a destination may read from its entry of `first_heights` on.
-fn read_outbox<A: Application>(
+fn read_outbox<A: Upgradable>(
     chain: &OldChain,
     source: ShardId,
     shard: &OldShard<'_, A>,
@@ -202,9 +199,7 @@ fn read_outbox<A: Application>(
         let master_block = chain.blocks.get(&master_height).with_context(|| {
             format!("master block {master_height} is in no data directory; {SOURCE_ADVICE}")
         })?;
-        for header in
-            (master_block.block.get_shard_headers(source).iter()).map(|entry| &entry.header)
-        {
+        for header in master_block.iter_shard_headers(source) {
             let block = std::cell::LazyCell::new(|| shard.read_block(header));
             let is_in_flight = |id: &ShardId| first_heights[id.index()] <= master_height;
             for destination in header.destinations.iter().filter(is_in_flight) {

@@ -7,11 +7,12 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, is_idle};
 use rubicon_deploy::{Deployment, RoleKind};
-use rubicon_engine::Application;
-use rubicon_master::FinalMasterBlock;
 use rubicon_types::{ApprovedEpochStart, ShardId, encode};
 
-use super::{conversion::Conversion, old_chain::OldChain, old_shard::OldShard};
+use super::{
+    Upgradable, conversion::Conversion, old_chain::OldChain, old_format::OldMasterBlock,
+    old_shard::OldShard,
+};
 use crate::sources::list_local_configs;
 
 /// The master blocks whose shard blocks are in memory at once: one write interval of an archiver.
@@ -26,7 +27,7 @@ pub(super) struct LocalArchives<A> {
     pub max_height: u64,
 }
 
-impl<A: Application> LocalArchives<A> {
+impl<A: Upgradable> LocalArchives<A> {
     /// Opens them for the chain with the old epoch `starts`.
     pub async fn open(
         application: &A,
@@ -76,11 +77,12 @@ impl<A: Application> LocalArchives<A> {
     ) -> Result<()> {
         for master_blocks in self.list_unarchived(chain).chunks(MASTER_BLOCKS_PER_WRITE) {
             let shard_blocks = read_shard_blocks(master_blocks, shards);
+            let stored = Vec::from_iter(master_blocks.iter().map(|block| block.stored.clone()));
             for archive in self.readers.iter().map(ArchiveReader::archive) {
                 for (shard, entries) in &shard_blocks {
                     archive.import_shard_blocks(epoch, *shard, entries).await?;
                 }
-                archive.import_master_blocks(epoch, master_blocks).await?;
+                archive.import_master_blocks(epoch, &stored).await?;
             }
         }
         Ok(())
@@ -111,8 +113,8 @@ impl<A: Application> LocalArchives<A> {
         Ok(())
     }
 
-    fn list_unarchived(&self, chain: &OldChain) -> Vec<Arc<FinalMasterBlock>> {
-        Vec::from_iter((chain.blocks.range(self.min_height + 1..)).map(|(_, block)| block.clone()))
+    fn list_unarchived<'a>(&self, chain: &'a OldChain) -> Vec<&'a OldMasterBlock> {
+        Vec::from_iter((chain.blocks.range(self.min_height + 1..)).map(|(_, block)| block))
     }
 }
 
@@ -134,15 +136,14 @@ fn list_configs(deployment: &Deployment) -> Result<Vec<ArchiveConfig>> {
 }
 
 /// The heights and encodings of the surviving blocks that `master_blocks` list, unless they are idle.
-fn read_shard_blocks<A: Application>(
-    master_blocks: &[Arc<FinalMasterBlock>],
+fn read_shard_blocks<A: Upgradable>(
+    master_blocks: &[&OldMasterBlock],
     shards: &[OldShard<'_, A>],
 ) -> BTreeMap<ShardId, Vec<(u64, Bytes)>> {
     let read_shard = |(index, shard): (usize, &OldShard<'_, A>)| {
         let id = ShardId(index as u8);
         let headers = (master_blocks.iter())
-            .flat_map(|listing| listing.block.get_shard_headers(id))
-            .map(|entry| &entry.header)
+            .flat_map(|listing| listing.iter_shard_headers(id))
             .filter(|header| !is_idle(header));
         let entries = headers.filter_map(|header| {
             Some((

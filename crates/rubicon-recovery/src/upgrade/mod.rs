@@ -4,6 +4,7 @@
 //! A plan holds the old data that the [`Conversion`] reads. Each later step repeats the conversion,
 //! and requires the plan's epoch start as its result.
 
+mod application;
 mod approval;
 mod conversion;
 mod history;
@@ -21,13 +22,15 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures::executor::block_on;
 use rubicon_deploy::{Deployment, NodeConfig, files};
-use rubicon_engine::Application;
 use rubicon_master::FinalityVerifier;
 use rubicon_runtime::Runtime;
 use rubicon_store::{FileDisk, Store, StoreConfig};
 use rubicon_types::{ApprovedEpochStart, PROTOCOL_VERSION, ShardSet, StartReason, is_old_version};
 
-pub use self::approval::abandon_upgrade;
+pub use self::{
+    application::{UnchangedFormats, Upgradable},
+    approval::abandon_upgrade,
+};
 use self::{
     conversion::{Conversion, restore_shards},
     history::LocalArchives,
@@ -75,7 +78,7 @@ pub fn find_upgrade_status(deployment: &Deployment) -> Result<UpgradeStatus> {
 
 /// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes such an upgrade.
 pub async fn upgrade_local_chain(
-    application: &impl Application,
+    application: &impl Upgradable,
     runtime: &Runtime,
     deployment: &Deployment,
 ) -> Result<()> {
@@ -158,7 +161,7 @@ fn list_old_stores(deployment: &Deployment) -> Result<Vec<PathBuf>> {
 impl Plan {
     /// Writes the plan of an upgrade to `directory`, from the data directories on this machine and `sources`.
     pub async fn create_upgrade(
-        application: &impl Application,
+        application: &impl Upgradable,
         runtime: &Runtime,
         deployment: &Deployment,
         sources: &[PathBuf],
@@ -202,13 +205,7 @@ impl Plan {
             chain.end.height,
             archives.max_height
         );
-        let shards = restore_shards(
-            application,
-            &logs,
-            genesis.compute_chain_id(),
-            previous,
-            &chain,
-        )?;
+        let shards = restore_shards(application, &logs, genesis, &chain)?;
         archives.read_old_blocks(&chain, &shards);
         let start = Conversion::build(application, previous, &chain, shards)?.start;
 
@@ -240,7 +237,7 @@ impl Plan {
     /// archive the old blocks of further `sources`.
     pub async fn apply_upgrade(
         &self,
-        application: &impl Application,
+        application: &impl Upgradable,
         runtime: &Runtime,
         sources: &[PathBuf],
     ) -> Result<()> {
@@ -261,13 +258,13 @@ impl Plan {
 
     /// Converts the plan's data, and fails unless that gives its epoch start. With `history`, it also
     /// writes to those archives the old blocks that they lack, from the plan and from those directories.
-    async fn repeat_conversion<A: Application>(
+    async fn repeat_conversion<A: Upgradable>(
         &self,
         application: &A,
         history: Option<(&LocalArchives<A>, &[PathBuf])>,
     ) -> Result<(OldChain, Conversion<A>)> {
         let (deployment, genesis) = (&self.deployment, &self.deployment.genesis);
-        let (chain_id, finality) = (genesis.compute_chain_id(), FinalityVerifier::new(genesis));
+        let finality = FinalityVerifier::new(genesis);
         finality.add_epoch_starts(&self.earlier_starts)?;
         let (archives, sources) = history.unzip();
         let archived_height =
@@ -289,8 +286,8 @@ impl Plan {
             plan_store.display(),
             chain.end.height
         );
-        let shards = restore_shards(application, &logs, chain_id, &self.previous, &chain)
-            .with_context(describe_failure)?;
+        let shards =
+            restore_shards(application, &logs, genesis, &chain).with_context(describe_failure)?;
         if let Some(archives) = archives {
             let epoch = finality.latest_restart_epoch().number();
             (archives.write_old_blocks(epoch, &chain, &shards).await).context(ARCHIVE_FAILURE)?;
@@ -307,7 +304,7 @@ impl Plan {
     }
 }
 
-impl<A: Application> StoreContent for Conversion<A> {
+impl<A: Upgradable> StoreContent for Conversion<A> {
     type Application = A;
 
     async fn write_store(&self, _: &NodeConfig, store: &Store, shards: ShardSet) -> Result<()> {

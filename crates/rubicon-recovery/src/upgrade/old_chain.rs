@@ -1,18 +1,19 @@
 //! The verified master chain in the old logs, up to the last block that may be final.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
-use rubicon_master::{
-    BlockSummary, FinalMasterBlock, FinalityProof, FinalityVerifier, MasterBlock, MasterState,
-    OldChainEnd,
+use rubicon_legacy::{
+    master::{Block, FinalBlock, State},
+    view::convert,
 };
-use rubicon_types::{Genesis, Hash, Header, MemberSet};
+use rubicon_master::{BlockSummary, FinalityProof, FinalityVerifier, OldChainEnd};
+use rubicon_types::{Genesis, Hash, Header, MemberProcess, MemberSet, ShardSet};
 
 use super::{
     SOURCE_ADVICE,
     old_epochs::decode_final_block,
-    old_format::{decode_checkpoint, decode_master_record},
+    old_format::{OldMasterBlock, decode_checkpoint, decode_master_record},
     old_logs::{OldKind, OldLogs},
 };
 
@@ -26,7 +27,7 @@ pub(super) struct OldChain {
     /// The last header of each shard.
     pub headers: Vec<Header>,
     /// By height. Those that neither the state nor a message in flight needs may be missing.
-    pub blocks: BTreeMap<u64, Arc<FinalMasterBlock>>,
+    pub blocks: BTreeMap<u64, OldMasterBlock>,
 }
 
 /// The old block after which the chain is upgraded.
@@ -57,19 +58,22 @@ impl OldChain {
     ) -> Result<Self> {
         let (mut reader, last_height) = (BlockReader::new(logs, genesis, finality), last.height);
         let (mut height, mut hash, mut blocks) = (last.height, last.hash, BTreeMap::new());
-        let checkpoint = loop {
+        let mut chain = loop {
+            if height == 0 {
+                break Self::from_genesis(genesis);
+            }
             if let Some(state) = reader.find_checkpoint(height, hash) {
-                break state;
+                break Self::from_checkpoint(&state)?;
             }
             let block = (reader.read_block(height, Some(hash))).with_context(|| {
                 format!("master block {height} is in no data directory; {SOURCE_ADVICE}")
             })?;
-            (height, hash) = (height - 1, block.block.parent_hash);
-            blocks.insert(block.block.height, block);
+            (height, hash) = (height - 1, block.summary.parent_hash);
+            blocks.insert(block.summary.height, block);
         };
-        let mut chain = Self::from_checkpoint(checkpoint, last.view);
+        chain.view = last.view;
         for block in blocks.values() {
-            chain.follow_block(&block.block)?;
+            chain.follow_block(block)?;
         }
         let retained_heights =
             (chain.headers.iter()).map(|header| header.retain_from_master_height);
@@ -77,14 +81,14 @@ impl OldChain {
         let mut expected_hash = Some(hash);
         while height >= first_height {
             let block = reader.read_block(height, expected_hash);
-            expected_hash = block.as_ref().map(|block| block.block.parent_hash);
+            expected_hash = block.as_ref().map(|block| block.summary.parent_hash);
             height = match block {
                 Some(_) => height - 1,
                 None => reader.find_stored_height(height - 1),
             };
-            blocks.extend(block.map(|block| (block.block.height, block)));
+            blocks.extend(block.map(|block| (block.summary.height, block)));
         }
-        if let Some(last) = blocks.get(&last_height).map(|last| &last.block) {
+        if let Some(last) = blocks.get(&last_height).map(|last| &last.stored.block) {
             // Its finalization would be another start of the next epoch.
             ensure!(
                 last.epoch_end.is_none() || last.epoch < finality.latest_epoch().number(),
@@ -94,42 +98,62 @@ impl OldChain {
         Ok(Self { blocks, ..chain })
     }
 
-    fn from_checkpoint(state: MasterState, view: u64) -> Self {
+    fn from_genesis(genesis: &Genesis) -> Self {
+        let shards = ShardSet::all(genesis.shard_count());
         Self {
             end: OldChainEnd {
-                height: state.height,
-                block_hash: state.block_hash,
-                time_ms: state.time_ms,
-                resumptions: state.outages.iter_resumptions().collect(),
-                revisions: state.revisions,
-                joined: state.handover.joined.clone(),
+                height: 0,
+                block_hash: genesis.compute_chain_id(),
+                time_ms: 0,
+                resumptions: Vec::new(),
+                revisions: Default::default(),
+                joined: Default::default(),
             },
-            view,
-            headers: (state.shards.into_iter().map(|entry| entry.header)).collect(),
+            view: 0,
+            headers: (shards.iter().map(|shard| genesis.get_header(shard))).collect(),
             blocks: BTreeMap::new(),
         }
     }
 
+    fn from_checkpoint(state: &State) -> Result<Self> {
+        let headers = Vec::from_iter(state.shards.iter().map(|entry| &entry.header));
+        Ok(Self {
+            end: OldChainEnd {
+                height: state.height,
+                block_hash: state.block_hash,
+                time_ms: state.time_ms,
+                resumptions: state.outages.clone(),
+                revisions: state.revisions.iter().map(Into::into).collect(),
+                joined: convert(&state.handover.clone().unwrap_or_default().joined)?,
+            },
+            view: 0,
+            headers: convert(&headers)?,
+            blocks: BTreeMap::new(),
+        })
+    }
+
     /// Does what the transitions of the old versions did to the values that an upgrade keeps.
-    fn follow_block(&mut self, block: &MasterBlock) -> Result<()> {
-        let end = &mut self.end;
+    fn follow_block(&mut self, next: &OldMasterBlock) -> Result<()> {
+        let (end, block) = (&mut self.end, &next.stored.block);
         if block.epoch > 0 && block.time_ms.saturating_sub(end.time_ms) >= MIN_OUTAGE_MS {
             end.resumptions.push((block.height, block.time_ms));
         }
-        (end.height, end.block_hash, end.time_ms) = (block.height, block.hash(), block.time_ms);
-        if let Some(change) = block.config_change.as_ref().map(|signed| &signed.change) {
-            end.revisions.record_change(block.height, change);
+        (end.height, end.block_hash, end.time_ms) = (block.height, next.hash(), block.time_ms);
+        if let Some(change) = &block.config_change {
+            end.revisions
+                .push((&change.to_revision(block.height)).into());
+            let processes: Option<Vec<MemberProcess>> = convert(&change.processes)?;
             // After the upgrade, no shard needs the data of a member that has left.
             let leaving = MemberSet::default();
             (end.joined).admit_processes(
                 &leaving,
-                &change.previous,
-                &change.next,
-                &change.processes,
+                &convert(&change.previous)?,
+                &convert(&change.next)?,
+                &processes.unwrap_or_default(),
             )?;
         }
-        for entry in &block.headers {
-            self.headers[entry.header.shard.index()] = entry.header.clone();
+        for header in &next.headers {
+            self.headers[header.shard.index()] = header.clone();
         }
         Ok(())
     }
@@ -202,10 +226,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// The state after the block with `hash`.
-    fn find_checkpoint(&self, height: u64, hash: Hash) -> Option<MasterState> {
-        if height == 0 {
-            return Some(MasterState::genesis(self.genesis));
-        }
+    fn find_checkpoint(&self, height: u64, hash: Hash) -> Option<State> {
         let key = (self
             .logs
             .list_master_keys(OldKind::Checkpoint, height..=height))
@@ -217,7 +238,7 @@ impl<'a> BlockReader<'a> {
     }
 
     /// The block with `hash`. Without one, the block at `height` that is final.
-    fn read_block(&mut self, height: u64, hash: Option<Hash>) -> Option<Arc<FinalMasterBlock>> {
+    fn read_block(&mut self, height: u64, hash: Option<Hash>) -> Option<OldMasterBlock> {
         let is_epoch_parent =
             (self.finality.iter_epochs()).any(|epoch| Some(epoch.parent_hash) == hash);
         if is_epoch_parent {
@@ -225,36 +246,37 @@ impl<'a> BlockReader<'a> {
         }
         let block = self.find_final_block(height, hash).or_else(|| {
             let descendants = self.descendants.iter().rev().cloned().collect();
-            Some(FinalMasterBlock {
+            OldMasterBlock::new(FinalBlock {
                 block: self.find_notarized_block(height, hash?)?,
-                proof: FinalityProof::from_epoch_start(descendants),
+                proof: FinalityProof::from_epoch_start(descendants).0,
             })
         })?;
-        self.descendants.push(block.block.summarize());
-        Some(Arc::new(block))
+        self.descendants.push(block.summary.clone());
+        Some(block)
     }
 
     /// The proof is verified even if `hash` decides, because the archive gets it.
-    fn find_final_block(&self, height: u64, hash: Option<Hash>) -> Option<FinalMasterBlock> {
+    fn find_final_block(&self, height: u64, hash: Option<Hash>) -> Option<OldMasterBlock> {
         let kinds = [OldKind::FinalBlock, OldKind::Checkpoint].into_iter();
         let mut keys = kinds.flat_map(|kind| self.logs.list_master_keys(kind, height..=height));
         keys.find_map(|key| {
             self.logs.find_record(key, |payload| {
                 decode_final_block(self.genesis, key, &payload).filter(|found| {
-                    found.block.height == height
-                        && hash.is_none_or(|hash| found.block.hash() == hash)
-                        && self.finality.verify_block(found).is_ok()
+                    found.summary.height == height
+                        && hash.is_none_or(|hash| found.hash() == hash)
+                        && found.is_final(self.finality)
                 })
             })
         })
     }
 
-    fn find_notarized_block(&self, height: u64, hash: Hash) -> Option<MasterBlock> {
+    fn find_notarized_block(&self, height: u64, hash: Hash) -> Option<Block> {
         let mut keys = (self.logs).list_master_keys(OldKind::NotarizedBlock, height..=height);
         keys.find_map(|key| {
             self.logs.find_record(key, |payload| {
-                decode_master_record(&payload)
-                    .filter(|block: &MasterBlock| (block.height, block.hash()) == (height, hash))
+                decode_master_record(&payload).filter(|block: &Block| {
+                    (block.height, block.summarize().hash()) == (height, hash)
+                })
             })
         })
     }

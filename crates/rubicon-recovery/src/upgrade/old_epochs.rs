@@ -6,14 +6,13 @@
 
 use anyhow::{Context, Result, ensure};
 use rubicon_master::{
-    ConsensusVerifier, FinalMasterBlock, Finality, FinalityVerifier, Proposal, QuorumCertificate,
-    VoteSubject,
+    ConsensusVerifier, Finality, FinalityVerifier, Proposal, QuorumCertificate, VoteSubject,
 };
 use rubicon_store::RecordKey;
 use rubicon_types::{ApprovedEpochStart, Epoch, Genesis, Hash, StartReason};
 
 use super::{
-    old_format::{decode_checkpoint, decode_master_record},
+    old_format::{OldMasterBlock, decode_checkpoint, decode_master_record},
     old_logs::{OldKind, OldLogs},
 };
 use crate::notarized::get_proposal;
@@ -31,8 +30,10 @@ impl OldLogs {
             finality.add_epoch_starts(&starts)?;
         }
         for (_, block) in self.list_last_final_blocks(genesis) {
-            if finality.verify_block(&block).is_ok() {
-                finality.add_epoch_end(&block)?;
+            if block.is_final(finality) {
+                let epoch = finality.get_epoch(block.summary.epoch);
+                let start = epoch.and_then(|epoch| block.to_epoch_start(epoch));
+                finality.add_epoch_starts(start.as_slice())?;
             }
         }
         Ok(())
@@ -67,7 +68,7 @@ impl OldLogs {
         });
         let last_blocks = self.list_last_final_blocks(genesis).into_iter();
         let finalized = last_blocks.filter_map(|(key, block)| {
-            let proposal = verify(Finality::decode(&block.proof).ok()?.finalization)?;
+            let proposal = verify(Finality::decode(&block.get_proof()).ok()?.finalization)?;
             self.find_record(key, |payload| {
                 (decode_final_block(genesis, key, &payload)? == block).then_some(proposal)
             })
@@ -105,7 +106,7 @@ impl OldLogs {
     }
 
     /// The unverified final blocks of the highest heights, each with the key of its record.
-    pub fn list_last_final_blocks(&self, genesis: &Genesis) -> Vec<(RecordKey, FinalMasterBlock)> {
+    pub fn list_last_final_blocks(&self, genesis: &Genesis) -> Vec<(RecordKey, OldMasterBlock)> {
         let mut blocks = Vec::new();
         for (kind, count) in [
             (OldKind::FinalBlock, COMPARED_BLOCK_COUNT),
@@ -141,9 +142,9 @@ pub(super) fn decode_final_block(
     genesis: &Genesis,
     key: RecordKey,
     payload: &[u8],
-) -> Option<FinalMasterBlock> {
-    match key.kind == OldKind::Checkpoint as u8 {
-        true => decode_checkpoint(payload, &genesis.config).map(|(block, _)| block),
-        false => decode_master_record(payload),
-    }
+) -> Option<OldMasterBlock> {
+    OldMasterBlock::new(match key.kind == OldKind::Checkpoint as u8 {
+        true => decode_checkpoint(payload, &genesis.config)?.0,
+        false => decode_master_record(payload)?,
+    })
 }

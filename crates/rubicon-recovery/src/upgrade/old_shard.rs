@@ -2,46 +2,48 @@
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use rubicon_engine::{
-    AccountOf, Application, Block, Engine, EngineOf, OldTip, ShardState, decode_record_header,
+use rubicon_engine::{AccountOf, OldTip};
+use rubicon_legacy::{
+    Block, LoggedBlock, LoggedSlice, Record, State, read_final_state, read_snapshot_header,
+    view::{convert, to_live_slice, to_old_header},
 };
-use rubicon_replica::protocol::{BlockBody, ProvenSlice};
-use rubicon_types::{Address, EpochConfig, Hash, Header, ShardId, Slice, decode, encode};
+use rubicon_types::{Address, Genesis, Hash, Header, ProcessingPosition, ShardId, Slice, decode};
 
 use super::{
     SOURCE_ADVICE,
+    application::{OldAccountOf, Upgradable},
     old_logs::{OldKind, OldLogs, create_key},
 };
 
-/// The limit of the old versions on a batch's concatenated externals.
-const MAX_BATCH_BYTES: usize = 1 << 20;
-
-pub(super) struct OldShard<'a, A: Application> {
+pub(super) struct OldShard<'a, A: Upgradable> {
     logs: &'a OldLogs,
+    legacy: A::Legacy,
     chain_id: Hash,
-    engine: EngineOf<A>,
-    state: ShardState<A::Executor>,
+    shard_count: u8,
+    tip: Header,
+    position: ProcessingPosition,
+    state: State<OldAccountOf<A>>,
 }
 
 /// A verified block.
-pub(super) struct OldBlock<A: Application>(Block<A::Executor>);
+pub(super) struct OldBlock(Block);
 
-impl<'a, A: Application> OldShard<'a, A> {
+impl<'a, A: Upgradable> OldShard<'a, A> {
     /// Restores the state after the final block with `tip`, from the newest snapshot of an ancestor.
     pub fn restore(
         application: &A,
         logs: &'a OldLogs,
-        chain_id: Hash,
-        config: &EpochConfig,
+        genesis: &Genesis,
         tip: &Header,
     ) -> Result<Self> {
-        let (shard, mut records) = (tip.shard, Vec::new());
+        let (shard, mut records) = (tip.shard, Vec::<Record>::new());
+        let legacy = application.create_legacy(genesis);
         let snapshot_heights = logs.list_snapshot_heights(shard);
         let (mut height, mut hash) = (tip.height, tip.hash());
-        let mut state = loop {
+        let state = loop {
             let accept = |bytes: &[u8]| {
-                (ShardState::from_snapshot(bytes).ok())
-                    .filter(|state| state.final_header().hash() == hash)
+                (read_snapshot_header(bytes).ok()).filter(|header| header.hash() == hash)?;
+                read_final_state(&legacy, bytes, records.iter().rev().cloned()).ok()
             };
             if snapshot_heights.contains(&height)
                 && let Some(state) = logs.find_snapshot(shard, height, accept)
@@ -49,33 +51,30 @@ impl<'a, A: Application> OldShard<'a, A> {
                 break state;
             }
             let key = create_key(OldKind::ShardBlock, shard.0, height, hash);
-            let found = logs.find_record(key, |payload| {
-                let record = Bytes::from(decode::<BlockBody>(&payload).ok()?.record);
-                let header = decode_record_header(&record).ok()?;
-                (header.hash() == hash).then_some((header.parent_hash, record))
+            let record = logs.find_record(key, |payload| {
+                let record = LoggedBlock::decode(&payload).ok()?.record;
+                (record.header.hash() == hash).then_some(record)
             });
-            let (parent_hash, record) = found.with_context(|| {
+            let record = record.with_context(|| {
                 format!("no data directory has block {height} of shard {shard}, or a snapshot from there; {SOURCE_ADVICE}")
             })?;
+            (height, hash) = (height - 1, record.header.parent_hash);
             records.push(record);
-            (height, hash) = (height - 1, parent_hash);
         };
-        let engine = Engine::new(application.create_executor(config), shard, config);
-        for record in records.iter().rev() {
-            engine.apply_record(&mut state, record)?;
-            state.finalize_oldest();
-        }
         Ok(Self {
             logs,
-            chain_id,
-            engine,
+            legacy,
+            chain_id: genesis.compute_chain_id(),
+            shard_count: genesis.shard_count(),
+            tip: tip.clone(),
+            position: convert(&state.position)?,
             state,
         })
     }
 
     /// What the conversion block takes from the last block.
     pub fn get_tip(&self) -> OldTip {
-        let header = self.state.final_header();
+        let header = &self.tip;
         OldTip {
             height: header.height,
             hash: header.hash(),
@@ -84,42 +83,38 @@ impl<'a, A: Application> OldShard<'a, A> {
             end_lt: header.end_lt,
             total_fees: header.total_fees,
             last_bounce_master_height: header.get_bounce_bound(),
-            position: self.state.final_position().clone(),
+            position: self.position.clone(),
             progress: header.progress.clone(),
         }
     }
 
-    /// Passes the accounts to `consume` in the current encoding, in order of creation.
-    pub fn convert_accounts<T>(
-        self,
-        consume: impl FnOnce(&mut dyn Iterator<Item = (Address, AccountOf<A>)>) -> T,
-    ) -> T {
-        let snapshot = self.state.capture_snapshot();
-        drop(self.state);
-        consume(&mut (snapshot.accounts()).map(|(address, account)| (*address, account.clone())))
+    /// The converted accounts, in order of creation.
+    pub fn into_accounts(self) -> impl Iterator<Item = (Address, AccountOf<A>)> {
+        (self.state.accounts.into_iter())
+            .map(|(address, account)| (address, A::convert_account(account)))
     }
 
     /// The block with `header`, if a log has all of it.
-    pub fn read_block(&self, header: &Header) -> Option<OldBlock<A>> {
-        let key = create_key(
-            OldKind::ShardBlock,
-            header.shard.0,
-            header.height,
-            header.hash(),
-        );
+    pub fn read_block(&self, header: &Header) -> Option<OldBlock> {
+        let (shard, hash) = (header.shard.0, header.hash());
+        let key = create_key(OldKind::ShardBlock, shard, header.height, hash);
+        let read_batch = |hash: &Hash| {
+            let key = create_key(OldKind::Batch, shard, 0, *hash);
+            (self.logs).find_record(key, |batch| (Hash::of(&batch) == *hash).then_some(batch))
+        };
         self.logs.find_record(key, |payload| {
-            let (body, mut externals) = (decode::<BlockBody>(&payload).ok()?, Vec::new());
-            for hash in body.batch_hashes {
-                let key = create_key(OldKind::Batch, header.shard.0, 0, hash);
-                externals.extend(self.logs.find_record(key, |batch| {
-                    A::decode_externals(&self.chain_id, self.expand_batch(&batch, hash)?).ok()
-                })?);
-            }
-            let block = self
-                .engine
-                .decode_block(body.record.into(), externals)
-                .ok()?;
-            (block.header == *header).then_some(OldBlock(block))
+            let logged = (LoggedBlock::decode(&payload).ok())
+                .filter(|logged| logged.record.header.hash() == hash)?;
+            let batches = logged.batch_hashes.iter().map(read_batch);
+            let batches: Vec<Bytes> = batches.collect::<Option<_>>()?;
+            let block = logged.into_block(
+                &self.legacy,
+                &self.chain_id,
+                self.shard_count,
+                &batches,
+                &|index| self.state.get_address(index),
+            );
+            block.ok().map(OldBlock)
         })
     }
 
@@ -128,32 +123,22 @@ impl<'a, A: Application> OldShard<'a, A> {
         let mut hash = Hash::ZERO;
         hash.0[0] = destination.0;
         let key = create_key(OldKind::Slice, header.shard.0, header.height, hash);
+        let header = to_old_header(header)?;
         self.logs.find_record(key, |payload| {
-            let ProvenSlice { proof, bytes } = decode(&payload).ok()?;
-            let is_valid = proof.verify(header, destination, &bytes);
-            Slice::decode(bytes.into()).ok().filter(|_| is_valid)
+            let logged: LoggedSlice = decode(&payload).ok()?;
+            to_live_slice(&logged.verify(&header, destination).ok()?).ok()
         })
-    }
-
-    fn expand_batch(&self, batch: &Bytes, hash: Hash) -> Option<Bytes> {
-        let indexes = A::list_batch_accounts(batch).ok()?;
-        let get_address = |index: &u32| self.state.iter_addresses(*index as usize).next();
-        let addresses: Vec<_> = indexes.iter().map(get_address).collect::<Option<_>>()?;
-        (A::expand_batch(batch, &addresses, MAX_BATCH_BYTES).ok())
-            .filter(|_| Hash::of(batch) == hash)
     }
 }
 
-impl<A: Application> OldBlock<A> {
+impl OldBlock {
     /// The messages to `destination` in the current encoding, unless there are none.
     pub fn get_slice(&self, destination: ShardId) -> Option<Slice> {
-        self.0.diff.get_slice(destination).cloned()
+        to_live_slice(self.0.get_slice(destination)?).ok()
     }
 
     /// The block as the archive stores it.
     pub fn encode_for_archive(&self) -> Bytes {
-        let mut bytes = encode(&self.0.record[..]);
-        (self.0.externals.iter()).for_each(|external| bytes.extend_from_slice(external.as_ref()));
-        bytes.into()
+        self.0.encode()
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, EpochConfig, Hash, Header, ShardId};
+use crate::{BlockFormat, Epoch, EpochConfig, Hash, Header, ShardId};
 use file::GenesisFile;
 
 /// The format of a new genesis. A chain with format 1 begins in epoch 0, any other in epoch 1.
@@ -87,7 +87,13 @@ impl Genesis {
     /// The header at height 0 of `shard`.
     pub fn get_header(&self, shard: ShardId) -> Header {
         let entry = &self.shards[shard.index()];
-        Header::genesis(shard, entry.state_root, entry.account_count)
+        Header {
+            format: match crate::is_old_version(self.config.protocol_version) {
+                true => BlockFormat::V1,
+                false => BlockFormat::V5,
+            },
+            ..Header::genesis(shard, entry.state_root, entry.account_count)
+        }
     }
 
     /// Checks the first epoch's configuration and the total supply.

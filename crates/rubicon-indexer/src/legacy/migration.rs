@@ -3,64 +3,13 @@
 //! Its database is copied to the archive, as master blocks and traces, before anything is indexed.
 //! The index is then built from the archive like any other, with the same locations, and so the same cursors.
 
-mod database;
-
 use std::{fs, path::Path, sync::Arc};
 
-use rubicon_archive::ArchiveError;
-use rubicon_ledger::{Outcome, Payments, SignedPayment};
-use rubicon_types::{Charge, Header, ShardId};
+use rubicon_types::ShardId;
 use tokio::task::spawn_blocking;
 
-use self::database::HistoryDatabase;
+use super::database::HistoryDatabase;
 use crate::{ArchiveReader, error::Result, source::retry_archive};
-
-/// A block of which only the trace is left.
-pub(crate) type ImportedBlock = rubicon_ledger::VerifiedTrace;
-
-/// The fee that `payment` paid with `outcome`. A version 1 trace does not record it.
-pub(crate) fn derive_charge(
-    executor: &Payments,
-    payment: &SignedPayment,
-    outcome: Outcome,
-) -> Charge {
-    let fee = executor
-        .compute_fee(payment)
-        .filter(|_| outcome == Outcome::Executed);
-    Charge {
-        fee: fee.unwrap_or(0),
-        ..Charge::default()
-    }
-}
-
-/// The block with the final `header`, if the archive has an imported trace of it.
-pub(crate) async fn read_imported_block(
-    reader: &ArchiveReader,
-    header: &Header,
-) -> rubicon_archive::Result<Option<ImportedBlock>> {
-    let Some(bytes) = reader.read_imported_trace(header).await? else {
-        return Ok(None);
-    };
-    let name = format!(
-        "the trace of block {} of shard {}",
-        header.height, header.shard
-    );
-    let (header, shard_count) = (header.clone(), reader.genesis().shard_count());
-    let chain_id = reader
-        .verifier()
-        .get_epoch(header.epoch)
-        .expect("the header is final")
-        .id;
-    let block = spawn_blocking(move || {
-        rubicon_ledger::verify_trace(bytes, &header, &chain_id, shard_count)
-    })
-    .await;
-    let block = block.map_err(|error| ArchiveError::Unavailable(error.to_string()))?;
-    block.map(Some).map_err(|error| ArchiveError::Invalid {
-        name,
-        reason: error.0,
-    })
-}
 
 /// In the data directory: the database of version 0.3.0, or a file once that has been migrated.
 pub(crate) const HISTORY_DIRECTORY: &str = "history";

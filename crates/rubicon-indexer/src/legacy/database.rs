@@ -18,18 +18,19 @@
 //! An internal message usually holds only its queue key, which the source block's *origins* map to
 //! the message that emitted it.
 
-use std::{collections::HashMap, path::Path, rc::Rc, sync::Arc};
+use std::{collections::HashMap, path::Path, rc::Rc};
 
 use bytes::Bytes;
 use fjall::{Database, Keyspace, KeyspaceCreateOptions};
 use rubicon_archive::is_idle;
-use rubicon_ledger::{SignedPayment, list_credits, verify_trace};
-use rubicon_master::FinalMasterBlock;
+use rubicon_ledger::{SignedPayment, list_credits};
+use rubicon_legacy::master::FinalBlock;
 use rubicon_types::{
     ByteReader, Charge, DecodeError, Genesis, Hash, Header, Message, ProcessingPosition, QueueKey,
     ShardId, SourceBlock, TraceWriter, TracedSource, decode, encode, varint,
 };
 
+use super::verify_imported_trace;
 use crate::{IndexerError, database::verify_manifest};
 
 const FORMAT_VERSION: u32 = 1;
@@ -72,7 +73,7 @@ pub(super) struct HistoryDatabase {
     blocks: Keyspace,
     content: Keyspace,
     chain_id: Hash,
-    shard_count: u8,
+    genesis: Genesis,
     _database: Database,
 }
 
@@ -105,13 +106,13 @@ impl HistoryDatabase {
             blocks: open_keyspace("blocks")?,
             content: open_keyspace("content")?,
             chain_id,
-            shard_count: genesis.shard_count(),
+            genesis: genesis.clone(),
             _database: database,
         })
     }
 
     /// One batch of the stored master blocks from `from_height` on.
-    pub fn read_master_blocks(&self, mut from_height: u64) -> Result<Vec<Arc<FinalMasterBlock>>> {
+    pub fn read_master_blocks(&self, mut from_height: u64) -> Result<Vec<FinalBlock>> {
         let (mut blocks, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < BATCH_BYTES
             && let Some(row) = self.content.range(from_height.to_be_bytes()..).next()
@@ -182,11 +183,7 @@ impl HistoryDatabase {
                 pages.write_message(&mut writer, header.shard, message)?;
             }
         }
-        Ok(
-            verify_trace(writer.finish(), header, &self.chain_id, self.shard_count)?
-                .trace
-                .bytes,
-        )
+        Ok(verify_imported_trace(&self.genesis, &self.chain_id, header, writer.finish())?.bytes)
     }
 
     fn read_content(
