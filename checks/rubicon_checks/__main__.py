@@ -45,9 +45,8 @@ SHORT_RUN = RunParameters(
 def run_background_load(
     recorder: Recorder, directory: Path, parameters: RunParameters, stack: ExitStack
 ) -> None:
-    """Runs `rubicon bench`, whose load starts `SETUP_DELAY_MS` after the chain has version 2."""
+    """Runs `rubicon bench`, whose load starts after `SETUP_DELAY_MS`."""
     writer = recorder.writer
-    recorder.wait_for_version(2)
     start_ms = get_time_ms() + SETUP_DELAY_MS
     for start_s, end_s in parameters.list_bursts():
         writer.write_event(
@@ -107,13 +106,11 @@ def record_local_run(arguments: argparse.Namespace) -> None:
         names = vars(SHORT_RUN).keys() & vars(arguments)
         parameters = RunParameters(**{name: getattr(arguments, name) for name in names})
     writer = EventWriter(arguments.directory / "record")
-    first_binary = arguments.first_binary or arguments.binary
-    nodes = start_cluster(first_binary, arguments.directory, parameters, arguments.port)
+    nodes = start_cluster(arguments.binary, arguments.directory, parameters, arguments.port)
     try:
         injector = FaultInjector(nodes, writer, parameters)
         injector.wait_until_ready()
-        inject_faults = partial(injector.run_rounds, arguments.binary)
-        record_run(arguments.binary, arguments.directory, parameters, writer, inject_faults)
+        record_run(arguments.binary, arguments.directory, parameters, writer, injector.run_rounds)
     finally:
         for node in nodes:
             node.kill_process()
@@ -121,13 +118,12 @@ def record_local_run(arguments: argparse.Namespace) -> None:
 
 def record_rehearsal(arguments: argparse.Namespace) -> None:
     directory, binary = arguments.directory, arguments.binary
-    first_binary = arguments.first_binary or binary
     addresses = [LOOPBACK_ADDRESS] * len(SERVER_HOSTS)
-    prepare_run(first_binary, directory, arguments.schedule, addresses, arguments.port)
+    prepare_run(binary, directory, arguments.schedule, addresses, arguments.port)
     schedule = load_schedule(arguments.schedule)
     serve_files(LOOPBACK_ADDRESS, directory)
     writer = EventWriter(directory / "record")
-    with start_hosts(directory, first_binary, binary) as hosts:
+    with start_hosts(directory, binary) as hosts:
         inject_faults = partial(run_rounds, directory, hosts, writer)
         record_run(binary, directory, schedule.parameters, writer, inject_faults)
 
@@ -164,7 +160,6 @@ def parse_arguments() -> argparse.Namespace:
     local.set_defaults(extended_traffic=True, gateway_count=2)
     for command in (local, short, rehearse):
         command.add_argument("--port", type=int, default=13700, help="the first of 600 on loopback")
-        command.add_argument("--first-binary", type=resolve_path, help="of an earlier release")
     for command in (prepare, rehearse):
         command.add_argument("--schedule", type=Path, required=True, help="in checks/schedules")
     prepare.add_argument(

@@ -168,7 +168,6 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("read_age", lambda r: find_answer(r, "account").update(chain_time_ms=2**62)),
     ("supply", lambda r: find_answer(r, "supply").update(minted="1")),
     ("answer_false", lambda r: find_result(r, "settled")["answer"].update(fee="1")),
-    ("protocol_version", lambda r: r.events["start"][0]["genesis"].update(format_version=2)),
     ("statement", lambda r: find_answer(r, "statement")["entries"].pop()),
     ("trace", lambda r: find_answer(r, "trace")["entries"][0].update(amount="0")),
     ("proof", lambda r: r.events["proof"][0].update(is_altered_valid=True)),

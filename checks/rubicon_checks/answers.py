@@ -3,9 +3,8 @@
 import math
 from collections import defaultdict
 
-from .hashes import is_version_1
 from .ledger import Entry, Ledger
-from .payments import Json, get_invalid_reason, get_shard, list_transfers, needs_version_3
+from .payments import Json, get_invalid_reason, get_shard, list_transfers
 from .reads import check_reads
 from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
 from .statements import check_statement, list_entries
@@ -15,12 +14,9 @@ GRPC_REQUESTS = ("stream", "grpc_status")
 HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
 REFUSAL_CODES = {
     **dict.fromkeys(["bad_signature", "sequence_too_high", "unsafe_address"], 400),
-    **dict.fromkeys(["fee_too_high", "unsupported_format", "malformed"], 400),
+    "fee_too_high": 400,
     **dict.fromkeys(["unknown_sender", "sequence_gap", "insufficient_funds", "expiring"], 409),
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
-    # The gateways of release 0.3.0 also give these.
-    "sequence_pending": 409,
-    "unavailable": 503,
 }
 
 
@@ -96,10 +92,6 @@ class AnswerChecker:
             is_valid &= event["is_forged"] or signed["expected"] in ([], ["optional"])
         elif answer["reason"] == "fee_too_high":
             is_valid &= not signed["expected"]
-        elif answer["reason"] in ("unsupported_format", "malformed"):
-            # Release 0.4.0 cannot decode the fields of version 3.
-            is_valid &= not signed["expected"] and needs_version_3(signed["payment"])
-            is_valid &= self.ledger.genesis["format_version"] < 3
         elif answer["reason"] != get_invalid_reason(signed["payment"]):
             is_valid &= answer.get("retry_after_ms") is not None
         self.require(is_valid, "refusal", event)
@@ -109,9 +101,6 @@ class AnswerChecker:
         first = self.final_answers.setdefault(event["id"], event)
         statuses = {first["answer"]["status"], event["answer"]["status"]}
         is_stable = len(statuses) == 1 or {"debited"} < statuses < set(DEBITED_STATUSES)
-        # Release 0.3.0 called a bounced payment `settled`. `check_truth` verifies both answers.
-        flags = [bool(each["answer"].get("is_credit_unproved")) for each in (first, event)]
-        is_stable |= statuses == {"settled", "bounced"} and flags == [False, True]
         if statuses > {event["answer"]["status"]} == {"debited"} and awaits_credit(event):
             # Another gateway may lag, and on a busy machine so may a restarted one.
             is_later = event["gateway"] == first["gateway"] and event["sent_ms"] > first["at_ms"]
@@ -144,7 +133,7 @@ class AnswerChecker:
         if not self.require(actual == expected, "answer_false", payment_id, answer, actual):
             return []
         reported = entries[:1]
-        if answer.get("fee") is not None and not is_version_1(entries[0].block):
+        if answer.get("fee") is not None:
             self.require(int(answer["fee"]) == entries[0].fee, "answer_false", payment_id, answer)
             self.report.statistics["fees"] += 1
         if status in ("settled", "bounced"):
@@ -166,14 +155,9 @@ class AnswerChecker:
         """Requires `answer` to name exactly the transfers that their recipients did not take."""
         bounces = (credit for credit in credits if credit.outcome == "bounced")
         expected = sorted(credit.emitted_lt - debit.lt - 1 for credit in bounces)
-        is_unproved = bool(answer.get("is_credit_unproved"))
-        if is_version_1(debit.block) and not is_unproved:
-            # Release 0.3.0 has no status `bounced`.
-            is_true = answer["status"] == "settled"
-        else:
-            is_true = answer["status"] == ("bounced" if expected else "settled")
-            is_true &= answer.get("bounced_transfers", []) == expected
-            is_true &= is_unproved == is_version_1(debit.block)
+        is_true = answer["status"] == ("bounced" if expected else "settled")
+        is_true &= answer.get("bounced_transfers", []) == expected
+        is_true &= not answer.get("is_credit_unproved")
         self.require(is_true, "bounce_false", debit.payment_id, answer, "expected", expected)
 
     def check_expectations(self) -> None:
@@ -184,10 +168,7 @@ class AnswerChecker:
             if event["expected"] == ["optional"]:
                 continue
             if event["expected"]:
-                expected, entries = event["expected"], self.ledger.by_payment.get(payment_id)
-                if entries and is_version_1(entries[0].block):
-                    expected = [*expected, "settled"] if "bounced" in expected else expected
-                is_expected = statuses and statuses[0] in expected
+                is_expected = statuses and statuses[0] in event["expected"]
                 self.require(is_expected, "unexpected_result", statuses, event)
             else:
                 self.require(payment_id not in self.ledger.by_payment, "forgery", event)
@@ -246,12 +227,6 @@ class AnswerChecker:
         total -= sum(account.minted - account.burned for account in accounts)
         self.require(total == self.ledger.supply, "conservation", total, "!=", self.ledger.supply)
 
-    def is_skipped_in_version_1(self, payment_id: str) -> bool:
-        """A version 1 leaf names no sequence range, so it cannot prove a skip."""
-        payment = self.ledger.payments[payment_id]["payment"]
-        ranges = self.ledger.version_1_skips[payment["from"]]
-        return any(payment["sequence"] in skipped for skipped in ranges)
-
     def check_history_is_kept(self) -> None:
         """After the faults, blocks are unchanged and every decided payment has its result."""
         for event in self.events["export"]:
@@ -266,7 +241,6 @@ class AnswerChecker:
                 if event["sent_ms"] >= marker["at_ms"] and event["id"] in self.final_answers:
                     status = event["answer"].get("status")
                     is_kept = status in FINAL_STATUSES and status != "debited"
-                    is_kept |= status == "pruned" and self.is_skipped_in_version_1(event["id"])
                     self.require(is_kept, "result_lost", event)
             for event in self.events["proof_error"]:
                 if event["at_ms"] >= marker["at_ms"]:

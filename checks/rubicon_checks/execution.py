@@ -3,7 +3,7 @@
 import struct
 from dataclasses import dataclass
 
-from .hashes import Effect, is_version_1
+from .hashes import Effect
 from .payments import (
     Json,
     decode_address,
@@ -69,7 +69,7 @@ def get_free_outcome(config: Json, block: Json, account: Account, payment: Json)
     signers = set(get_signatures(payment))
     may_use_key_sequence = "set_keys" in payment or account.next_sequence == 2**64 - 1
     conditions = {
-        "invalid": not is_version_1(block) and get_invalid_reason(payment),
+        "invalid": get_invalid_reason(payment),
         "expired": lifetime_ms < 0,
         "lifetime_too_long": lifetime_ms > config["max_payment_lifetime_ms"],
         "unknown_sender": not account.exists,
@@ -107,7 +107,7 @@ def apply_payment(
         account.next_sequence = sequences[1]
     debit = amount - minted + fee
     if not is_allowed or account.balance < debit:
-        fee = 0 if is_version_1(block) else min(fee, account.balance)
+        fee = min(fee, account.balance)
         account.balance -= fee
         return Effect("insufficient_funds", *sequences, fee), []
     account.balance -= debit
@@ -137,11 +137,11 @@ def collect_fees(
 
 
 def apply_transfer(
-    address: str, account: Account, transfer: Json, reserve: int, version: int
+    address: str, account: Account, transfer: Json, reserve: int
 ) -> tuple[str, list[Emission]]:
     """A forwarding account keeps a balance of `reserve`."""
     amount, is_credit = int(transfer["amount"]), transfer["kind"] == "credit"
-    can_open = account.exists or version < 4 or is_curve_point(address)
+    can_open = account.exists or is_curve_point(address)
     if is_credit and (account.is_closed or not can_open):
         return "bounced", [(transfer["sender"], {**transfer, "kind": "bounce", "sender": address})]
     account.exists = True

@@ -1,4 +1,4 @@
-"""Further traffic shapes. They use gRPC or the rules of protocol versions 2 to 4."""
+"""Further traffic shapes. They use gRPC, invalid payments, money or keys."""
 
 import time
 from collections.abc import Callable
@@ -125,7 +125,7 @@ class ExtendedShapes(Shapes):
         self.wait_for_results([self.sign_payment(burst, "settled bounced"), closing])
 
     def run_random_addresses(self) -> None:
-        """About half are no curve point, so their credits bounce from protocol version 4 on."""
+        """About half are no curve point, so their credits bounce."""
         action = transfer_to(*((encode_address(self.random.randbytes(32)), 1) for _ in range(3)))
         self.wait_for_result(self.sign_payment(action, "settled bounced"))
 
@@ -171,10 +171,7 @@ class ExtendedShapes(Shapes):
         action, fee = transfer_to((self.wallet.address, 1)), self.shared.fee
         self.client.submit_payment(self.sign_payment(action, "", max_fee=str(fee - 1)))
         self.wallet.next_sequence -= 1
-        if self.shared.has_version(3):
-            self.settle_action({**action, "max_fee": str(fee)})
-        else:
-            self.settle_action(action)
+        self.settle_action({**action, "max_fee": str(fee)})
 
     def run_reads(self) -> None:
         """Also reads while the chain is stopped, when the other clients only wait for results."""
@@ -186,8 +183,6 @@ class ExtendedShapes(Shapes):
     @require_constant_fee
     def run_forwarding_reserve(self) -> None:
         """An empty account that forwards everything can change its rule after a top-up."""
-        if not self.shared.has_version(3):
-            return self.run_probe()
         fee = self.shared.fee
         (fresh,) = self.create_funded_wallets(1, fee)
         for share, amounts in [(10_000, [1] * fee + [100]), (10_000, [fee + 1]), (0, [5])]:
@@ -198,8 +193,6 @@ class ExtendedShapes(Shapes):
     @require_constant_fee
     def run_leaked_key(self) -> None:
         """A key change settles although the old key keeps paying, and may empty the account."""
-        if not self.shared.has_version(3):
-            return self.run_probe()
         cost = 5 + self.shared.fee
         (fresh,) = self.create_funded_wallets(1, cost * self.random.choice([1, 6, 100]))
         action, holder = transfer_to((self.wallet.address, 5)), self.create_wallet()
@@ -241,7 +234,7 @@ class ExtendedShapes(Shapes):
         (fresh,) = self.create_funded_wallets(1, 1000)
         action = transfer_to((self.wallet.address, 5))
         key_sequences = self.random.choice([(None, 0), (0, None), (0, 1)])
-        for key_sequence in key_sequences if self.shared.has_version(3) else (None, None):
+        for key_sequence in key_sequences:
             holders = [self.create_wallet() for _ in range(3)]
             holders.sort(key=lambda wallet: decode_address(wallet.address))
             key_set = {"threshold": 2, "keys": [wallet.address for wallet in holders]}

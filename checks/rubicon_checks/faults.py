@@ -3,7 +3,6 @@
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from .cluster import Node
 from .damage import damage_archive, damage_files, set_archive_available
@@ -12,7 +11,6 @@ from .member_changes import MemberChanger
 from .processes import wait_for_epoch
 from .record import EventWriter, get_time_ms, wait_until
 from .recovery import restore_and_recover
-from .rolling_upgrade import raise_version, replace_binaries
 
 PROCESS_FAULTS = ["kill", "kill_twice", "pause"]
 DISK_FAULTS = ["wipe", "rollback", "damage"]
@@ -36,26 +34,9 @@ class FaultInjector:
     def replicas(self) -> list[Node]:
         return [node for node in self.nodes if node.role in ("collator", "verifier")]
 
-    def upgrade_chain(self, binary: Path) -> None:
-        """Installs `binary` in a random order, with a round of faults halfway."""
-        nodes = self.random.sample(self.nodes, len(self.nodes))
-        replace_binaries(nodes[::2], binary, self.writer)
-        for node in nodes:
-            node.back_up_data()
-        self.run_round(self.draw_round())
-        self.wait_until_ready()
-        replace_binaries(nodes[1::2], binary, self.writer)
-        raise_version(binary, self.chain_directory, self.writer)
-        self.changer.binary = binary
-
-    def run_rounds(self, binary: Path) -> None:
-        """Runs random rounds, and one quorum restore after a third of the traffic.
-
-        A chain that runs another release is first upgraded to `binary`.
-        """
+    def run_rounds(self) -> None:
+        """Runs random rounds, and one quorum restore after a third of the traffic."""
         start_s, duration_s = time.monotonic(), self.parameters.duration_s
-        if self.nodes[0].binary != binary:
-            self.upgrade_chain(binary)
         quiet_period_s = 2 if self.parameters.is_short else QUIET_PERIOD_S
         has_recovered = False
         while not has_recovered or time.monotonic() + 2 * QUIET_PERIOD_S < start_s + duration_s:

@@ -11,13 +11,10 @@ from .payments import (
     Json,
     decode_address,
     encode_address,
-    encode_content,
     encode_signatures,
     get_sequence_owner,
 )
 
-LATEST_PROTOCOL_VERSION = 5
-RECONFIGURABLE_VERSION = 3
 ZERO_HASH = bytes(32)
 OUTCOME_CODES = {
     "executed": 0,
@@ -45,22 +42,9 @@ class Effect(NamedTuple):
     fee: int = 0
 
 
-def is_version_1(block: Json) -> bool:
-    return not block["header"]["epoch"]
-
-
-def get_protocol_version(genesis: Json, block: Json) -> int:
-    """A migration leads from version 1 to 2, and an upgrade or a recovery from 2 to 3."""
-    first_version: int = genesis["format_version"]
-    epoch_changes: int = block["header"]["epoch"] - (first_version > 1)
-    return max(first_version, min(first_version + epoch_changes, RECONFIGURABLE_VERSION))
-
-
-def hash_leaf(block: Json, payment: Json, effect: Effect, lt: int) -> bytes:
-    leaf = bytes.fromhex(payment["id"])
-    if not is_version_1(block):
-        leaf += get_sequence_owner(payment)
-        leaf += struct.pack("<4Q", effect.first_sequence, effect.next_sequence, effect.fee, lt)
+def hash_leaf(payment: Json, effect: Effect, lt: int) -> bytes:
+    leaf = bytes.fromhex(payment["id"]) + get_sequence_owner(payment)
+    leaf += struct.pack("<4Q", effect.first_sequence, effect.next_sequence, effect.fee, lt)
     return blake3(leaf + bytes([OUTCOME_CODES[effect.outcome]]) + bytes(31)).digest()
 
 
@@ -108,7 +92,7 @@ def compute_diff_root(slices: Iterable[list[Json]]) -> bytes:
     return compute_list_root([blake3(encoding).digest() for encoding in encodings])
 
 
-def compute_input_hashes(block: Json, protocol_version: int) -> dict[str, bytes]:
+def compute_input_hashes(block: Json) -> dict[str, bytes]:
     """Returns the hashes that follow from the exported messages alone, by header field."""
     groups_hasher, externals = blake3(), {}
     for group in block["groups"]:
@@ -119,21 +103,17 @@ def compute_input_hashes(block: Json, protocol_version: int) -> dict[str, bytes]
                 source = message["source"]
                 if source["type"] == "external":
                     externals[source["input_index"]] = source["payment"]
-                    encoding += struct.pack("<BI", 2, source["input_index"])
-                    is_hashed = is_version_1(block)
-                elif protocol_version >= 3:
+                    is_hashed = False
+                else:
                     payload = encode_transfer(source["transfer"])
                     encoding += struct.pack("<BQBQI", 4, *parse_key(source["key"]))
                     encoding += struct.pack("<QB", source["emitted_lt"], len(payload)) + payload
-                else:
-                    encoding += struct.pack("<BQBQI", 3, *parse_key(source["key"]))
         if is_hashed:
             groups_hasher.update(bytes(encoding))
     groups_hasher.update(struct.pack("<Q", block["header"]["end_lt"]))
     externals_hasher = blake3()
     for _, payment in sorted(externals.items()):
-        content = encode_content(payment) if is_version_1(block) else b""
-        externals_hasher.update(content + encode_signatures(payment))
+        externals_hasher.update(encode_signatures(payment))
     return {"groups_hash": groups_hasher.digest(), "externals_hash": externals_hasher.digest()}
 
 

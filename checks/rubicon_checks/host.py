@@ -7,7 +7,6 @@ import argparse
 import json
 import os
 import random
-import re
 import shutil
 import subprocess
 import sys
@@ -69,7 +68,6 @@ class Host:
         self.recorder: str = arguments.recorder
         self.directory: Path = arguments.data_directory
         self.plan_directory = self.directory / "plan"
-        self.upgrade_directory = self.directory / "upgrade"
         self.filler_file = self.directory / "filler"
         source = arguments.directory / "chain"
         self.names = tomllib.loads((source / "hosts" / f"{self.name}.toml").read_text())["nodes"]
@@ -163,46 +161,6 @@ class Host:
     def confirm_start(self, _: Step) -> None:
         self.run_rubicon("confirm-start", ".", "--name", self.list_generations()[-1][0])
 
-    def propose_upgrade(self, _: Step) -> None:
-        output = self.run_rubicon("upgrade", "propose", "--plan", "proposal")
-        height = re.findall(r"after master block (\d+)", output)[0]
-        send_request(self.recorder, f"height-{self.name}", height.encode())
-        upload_path(self.recorder, f"proposal-{self.name}", self.directory / "proposal")
-
-    def download_upgrade(self) -> None:
-        """Takes the proposal that follows the highest block: that of the last validator to stop."""
-
-        def get_height(name: str) -> int:
-            return int(send_request(self.recorder, f"height-{name}", None))
-
-        proposer = max(VALIDATOR_HOSTS, key=get_height)
-        download_path(self.recorder, f"proposal-{proposer}", self.upgrade_directory)
-
-    def approve_upgrade(self, _: Step) -> None:
-        self.download_upgrade()
-        self.sign_plan("upgrade", self.upgrade_directory / "proposal")
-
-    def apply_upgrade(self, step: Step) -> None:
-        self.download_upgrade()
-        self.install_plan("upgrade", self.upgrade_directory / "proposal", step["sources"])
-
-    def sign_plan(self, command: str, plan_directory: Path, *options: str) -> None:
-        self.run_rubicon(command, "approve", "--plan", str(plan_directory), *options)
-        upload_path(self.recorder, f"{command}-{self.name}", plan_directory / "approvals")
-
-    def install_plan(self, command: str, plan_directory: Path, approvers: list[str]) -> None:
-        for name in approvers:
-            download_path(self.recorder, f"{command}-{name}", plan_directory)
-        self.run_rubicon(command, "apply", "--plan", str(plan_directory))
-
-    def add_archiver(self, _: Step) -> None:
-        self.run_rubicon("add-archiver", ".", "--name", self.name)
-        upload_path(self.recorder, "topology", self.directory / "topology.json")
-
-    def copy_topology(self, _: Step) -> None:
-        download_path(self.recorder, "topology", self.directory)
-        os.sync()
-
     def send_disks(self, _: Step) -> None:
         upload_path(self.recorder, f"disks-{self.name}", self.get_member_directory() / "nodes")
 
@@ -215,11 +173,14 @@ class Host:
 
     def approve_plan(self, _: Step) -> None:
         download_path(self.recorder, "plan", self.directory)
-        self.sign_plan("recover", self.plan_directory, "--no-archive")
+        self.run_rubicon("recover", "approve", "--plan", str(self.plan_directory), "--no-archive")
+        upload_path(self.recorder, f"recover-{self.name}", self.plan_directory / "approvals")
 
     def apply_plan(self, step: Step) -> None:
         download_path(self.recorder, "plan", self.directory)
-        self.install_plan("recover", self.plan_directory, step["sources"])
+        for name in step["sources"]:
+            download_path(self.recorder, f"recover-{name}", self.plan_directory)
+        self.run_rubicon("recover", "apply", "--plan", str(self.plan_directory))
 
     def change_members(self, step: Step) -> None:
         """This host's part in replacing the members of `sources`, or else in a redraw.

@@ -6,7 +6,6 @@ from dataclasses import dataclass, field
 from itertools import chain, pairwise
 from pathlib import Path
 
-from .hashes import LATEST_PROTOCOL_VERSION
 from .payments import FEE_ACCOUNT_INDEX, ISSUER_INDEX, OPENING_BALANCE, Json, derive_funded_wallets
 
 BACKGROUND_ACCOUNT_COUNT = 2000
@@ -29,8 +28,6 @@ class RunParameters:
     """Adds the shapes of `extended_traffic.py`, and `format_extended_classes`."""
     committee_size: int = 7
     gateway_count: int = 1
-    first_protocol_version: int = LATEST_PROTOCOL_VERSION
-    """With 1 the chain starts under release 0.3.0, and with 2 under 0.4.0."""
     revisions_at_s: list[float] = field(default_factory=list)
     """When the recorder changes the fee and `max_open_ranges`. Needs `extended_traffic`."""
     member_changes: bool = False
@@ -158,10 +155,9 @@ def create_chain(
         "--limits limits.toml"
     )
     command = [str(binary), *arguments.split(), *options]
-    if parameters.first_protocol_version > 1:
-        wallets = derive_funded_wallets(parameters.seed)
-        command += ["--issuer", wallets[ISSUER_INDEX].address]
-        command += ["--fee-account", wallets[FEE_ACCOUNT_INDEX].address]
+    wallets = derive_funded_wallets(parameters.seed)
+    command += ["--issuer", wallets[ISSUER_INDEX].address]
+    command += ["--fee-account", wallets[FEE_ACCOUNT_INDEX].address]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 
 

@@ -22,9 +22,7 @@ from .hashes import (
     compute_input_hashes,
     compute_list_root,
     encode_transfer,
-    get_protocol_version,
     hash_leaf,
-    is_version_1,
     parse_key,
 )
 from .payments import (
@@ -35,7 +33,6 @@ from .payments import (
     get_action,
     get_shard,
     has_valid_signature,
-    needs_version_3,
 )
 from .phases import check_phases
 from .record import Record, Report
@@ -107,8 +104,6 @@ class Ledger:
         self.by_account: defaultdict[str, list[Entry]] = defaultdict(list)
         self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
         self.last_lts: dict[str, int] = {}
-        self.upgrades = record.events["upgrade"]
-        self.version_1_skips: defaultdict[str, list[range]] = defaultdict(list)
         self.fees = 0
         # By fee pool: the `total_fees` of its shard's last replayed block.
         self.total_fees = {get_fee_pool(shard): 0 for shard in range(self.shard_count)}
@@ -125,11 +120,6 @@ class Ledger:
     def get_account(self, address: str, height: int) -> Account:
         history = self.get_history(address)
         return history[bisect_right(history, height, key=lambda item: item[0]) - 1][1]
-
-    def get_version(self, block: Json) -> int:
-        epoch = block["header"]["epoch"]
-        raised = [event["protocol_version"] for event in self.upgrades if event["epoch"] <= epoch]
-        return max([get_protocol_version(self.genesis, block), *raised])
 
     def get_block(self, shard: int, height: int) -> Json | None:
         return self.blocks[shard][height - 1] if 0 < height <= len(self.blocks[shard]) else None
@@ -207,22 +197,17 @@ class Ledger:
         self.report.require(actual == expected, "header_totals", expected, header)
         self.check_position(block)
         state_root = self.trees[shard].compute_root()
-        input_hashes = compute_input_hashes(block, self.get_version(block))
+        input_hashes = compute_input_hashes(block)
         self.check_hashes(block, state_root=state_root, **input_hashes)
         leaves = [leaf for _, leaf in sorted(self.leaves.items())]
         self.check_hashes(block, outcomes_root=compute_list_root(leaves))
-        if is_version_1(block):
-            self.bounce_bounds[shard] = header["master_ref"]
-        else:
-            parent = self.get_block(shard, block["height"] - 1)
-            check_phases(block, parent["header"]["end_lt"] if parent else 0, self.report)
-            self.check_bounces(block, bounces)
-            pool = get_fee_pool(shard)
-            self.total_fees[pool] += header["fees"]
-            self.report.require(
-                header["total_fees"] == self.total_fees[pool], "header_totals", header
-            )
-            self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
+        parent = self.get_block(shard, block["height"] - 1)
+        check_phases(block, parent["header"]["end_lt"] if parent else 0, self.report)
+        self.check_bounces(block, bounces)
+        pool = get_fee_pool(shard)
+        self.total_fees[pool] += header["fees"]
+        self.report.require(header["total_fees"] == self.total_fees[pool], "header_totals", header)
+        self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
         for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
             self.report.statistics[f"blocks_with_{name}"] += bool(header["progress"][name])
         self.report.statistics[f"blocks_of_epoch_{header['epoch']}"] += 1
@@ -245,7 +230,6 @@ class Ledger:
     def replay_message(self, block: Json, address: str, account: Account, message: Json) -> None:
         source, lt, previous_balance = message["source"], message["lt"], account.balance
         context = f"shard {block['shard']} height {block['height']} lt {lt}:"
-        version = self.get_version(block)
         is_later = lt > max(self.last_lts.get(address, 0), source.get("emitted_lt", 0))
         self.report.require(is_later, "logical_time", context, message)
         self.last_lts[address] = max([lt, *(emitted["lt"] for emitted in message["emitted"])])
@@ -258,17 +242,11 @@ class Ledger:
             is_authentic = (payment["from"], payment["chain_id"]) == (address, self.chain_id)
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
-            is_supported = version >= 3 or not needs_version_3(payment)
-            is_supported &= version >= 4 or "nonce" not in payment
-            self.report.require(is_supported, "protocol_version", context, payment)
-            self.report.statistics[f"{action}_in_version_{version}"] += 1
+            self.report.statistics[f"action_{action}"] += 1
             effect, emissions = apply_payment(self.config, block, account, payment)
             self.fees += effect.fee
-            if is_version_1(block):
-                skipped = range(effect.first_sequence, effect.next_sequence - 1)
-                self.version_1_skips[address].append(skipped)
             outcome, fee = effect.outcome, effect.fee
-            self.leaves[source["input_index"]] = hash_leaf(block, payment, effect, lt)
+            self.leaves[source["input_index"]] = hash_leaf(payment, effect, lt)
         else:
             transfer = source["transfer"]
             payment_id, amount, fee = transfer["payment_id"], int(transfer["amount"]), 0
@@ -282,8 +260,7 @@ class Ledger:
                 )
                 amount = int(emissions[0][1]["amount"])
             else:
-                reserve = self.config["fee"] if version >= 3 else 0
-                outcome, emissions = apply_transfer(address, account, transfer, reserve, version)
+                outcome, emissions = apply_transfer(address, account, transfer, self.config["fee"])
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
         is_equal = (outcome, emissions) == (message["outcome"], actual)

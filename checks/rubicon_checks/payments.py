@@ -127,12 +127,8 @@ def has_valid_signature(payment: Json) -> bool:
     return True
 
 
-def needs_version_3(payment: Json) -> bool:
-    return "max_fee" in payment or payment.get("uses_key_sequence", False)
-
-
 def get_invalid_reason(payment: Json) -> str | None:
-    """Returns the reason for which protocol version 2 never executes `payment`, if it has one."""
+    """Returns the reason for which the chain never executes `payment`, if it has one."""
     if payment["allow_gaps"] and payment["sequence"] >= 2**63:
         return "sequence_too_high"
     targets = [transfer["to"] for transfer in list_transfers(payment)]

@@ -1,4 +1,4 @@
-"""Checks the order of a version 2 block: its three phases, and their logical times."""
+"""Checks the order of a block: its three phases, and their logical times."""
 
 from .payments import Json, list_transfers
 from .record import Report

@@ -17,8 +17,7 @@ def check_reads(events: Mapping[str, list[Json]], ledger: Ledger, report: Report
         answer = event["answer"]
         if event["code"] != 200:
             report.statistics[f"reads_failed_{event['code']}"] += 1
-        # Releases before protocol version 3 name no time, and promise no age.
-        elif "chain_time_ms" in answer or event["kind"] == "balance":
+        else:
             shard = get_shard(event["address"], ledger.shard_count)
             block = ledger.get_block(shard, answer["height"])
             time_ms = block["header"]["chain_time_ms"] if block else event["sent_ms"]

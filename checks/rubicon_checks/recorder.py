@@ -19,7 +19,7 @@ import grpc
 from .client import RecordingClient, join_pages
 from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
 from .grpc_client import GrpcClient
-from .hashes import get_protocol_version, read_opening_accounts
+from .hashes import read_opening_accounts
 from .inputs import RunParameters
 from .payments import OPENING_BALANCE, Json, derive_funded_wallets, get_shard
 from .record import EventWriter, wait_until
@@ -66,8 +66,6 @@ class BlockFollower(threading.Thread):
         accounts = [slot["account"] for group in block["groups"] for slot in group["slots"]]
         self.accounts.update(accounts)
         self.idle_block_count = 0 if accounts else self.idle_block_count + 1
-        version = get_protocol_version(self.shared.genesis, block)
-        self.shared.protocol_versions[self.shard] = version
         self.shared.master_refs[self.shard] = block["header"]["master_ref"]
         self.shared.block_times_ms[self.shard].append(block["header"]["chain_time_ms"])
         self.height = block["height"]
@@ -141,10 +139,6 @@ class Recorder:
         for thread in [*self.followers, *self.subscribers]:
             thread.start()
 
-    def wait_for_version(self, version: int) -> None:
-        description = f"waiting for blocks of protocol version {version}"
-        wait_until(lambda: self.shared.has_version(version), DRAIN_TIMEOUT_S, description)
-
     def connect_grpc(self, url: str) -> GrpcClient:
         """Retries, because the first round of faults may already have stopped the gateway."""
         clients = []
@@ -186,7 +180,6 @@ class Recorder:
                     executor.submit(run_client, MethodType(shape, Shapes(self.shared, wallet)))
             if not parameters.extended_traffic:
                 return
-            self.wait_for_version(2)
             grpc_clients = [self.connect_grpc(url) for url in self.client.urls]
             client_cycle = cycle(grpc_clients)
             for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():

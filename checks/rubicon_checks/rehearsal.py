@@ -80,14 +80,12 @@ def has_open_files(process_id: int) -> bool:
 
 
 @contextmanager
-def start_hosts(directory: Path, first_binary: Path, binary: Path) -> Iterator[list[LocalHost]]:
-    """Every later start uses `binary`."""
+def start_hosts(directory: Path, binary: Path) -> Iterator[list[LocalHost]]:
     with ExitStack() as stack:
-        hosts = [LocalHost(directory, name, first_binary) for name in SERVER_HOSTS]
+        hosts = [LocalHost(directory, name, binary) for name in SERVER_HOSTS]
         for host in hosts:
             host.start({})
             stack.callback(host.power_loss, {})
-            host.arguments.binary = binary
         yield hosts
 
 

@@ -40,8 +40,6 @@ ACTIONS = {
 # The actions that no later step has to undo.
 INSTANT_ACTIONS = {
     "step_clock",
-    "add_archiver",
-    "copy_topology",
     "send_disks",
     "propose_plan",
     "approve_plan",
@@ -49,9 +47,6 @@ INSTANT_ACTIONS = {
     "confirm_start",
     "damage_archive",
     "verify_archive",
-    "propose_upgrade",
-    "approve_upgrade",
-    "apply_upgrade",
     "change_members",
 }
 

@@ -23,7 +23,7 @@ def check_statement(event: Json, ledger: Ledger, report: Report) -> None:
 
 
 def check_running_balance(event: Json, entries: list[Entry], report: Report) -> None:
-    """Release 0.3.0 omits these fields, as does an indexer that is still loading its state.
+    """An indexer that is still loading its state omits these fields.
 
     Only a statement that was read after the faults must have them.
     """

@@ -27,8 +27,7 @@ class SharedState:
     ) -> None:
         self.client = client
         self.genesis = genesis
-        # By shard: the version and the `master_ref` of its last exported block.
-        self.protocol_versions = [0] * chain["shard_count"]
+        # By shard: the `master_ref` of its last exported block.
         self.master_refs = [0] * chain["shard_count"]
         self.block_times_ms: list[list[int]] = [[] for _ in range(chain["shard_count"])]
         self.result_timeout_ms = RESULT_TIMEOUT_MS
@@ -52,9 +51,6 @@ class SharedState:
         elapsed_ms = get_time_ms() - sent_ms
         if block_count > MAX_RESULT_BLOCKS or elapsed_ms > self.result_timeout_ms:
             raise TimeoutError(f"no result in {block_count} blocks and {elapsed_ms} ms: {payment}")
-
-    def has_version(self, version: int) -> bool:
-        return min(self.protocol_versions) >= version
 
 
 def transfer_to(*transfers: tuple[str, int]) -> Json:
