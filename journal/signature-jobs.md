@@ -53,4 +53,5 @@ enough to locate anything, and with two square roots that is already 8 µs. With
 | Pippenger's method on groups of 16 to 64; bisection by 16, 4 and 1 | By count, no fewer additions |
 | Trusting the kernel for a forging connection's valid signatures | It would meet the target, but drops the owner's independent check for whoever sends one forgery. Not built |
 
-Why the other connection's p99 also rose by 150 ms with valid traffic is not known. The collators' share of the cores rose from 49% to 56%, so the wait for their checks is the first suspect.
+Why the other connection's p99 also rose by 150 ms with valid traffic is not known. The collators' share of the cores rose from 49% to 56%, so the wait for their checks is one suspect.
+The other was a mistake in those runs: a job's size followed the slack at its batches' arrival, so a backlog started large jobs of low priority just before the tick. It now follows the slack at the job's start.

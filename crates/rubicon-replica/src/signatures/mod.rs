@@ -35,7 +35,7 @@ impl<A: Application> SignatureChecks<A> {
                 capacity: capacity.clone(),
                 priority,
                 isolated_owners: Arc::clone(&isolated_owners),
-                schedule: Mutex::new(Schedule::new(runtime.thread_count())),
+                schedule: Mutex::new(Schedule::new(runtime.thread_count(), priority)),
             })
         };
         Self {
@@ -123,7 +123,7 @@ impl<A: Application> CheckQueue<A> {
     /// Returns the work that it did.
     fn run_job(self: &Arc<Self>) -> u64 {
         let (batches, now_ms) =
-            self.update_schedule(|schedule, now_ms| (schedule.start_job(), now_ms));
+            self.update_schedule(|schedule, now_ms| (schedule.start_job(now_ms), now_ms));
         let repeated_count = verify_batches(&batches, &self.isolated_owners, now_ms);
         self.update_schedule(|schedule, _| schedule.finish_job());
         let external_count: usize = (batches.iter())

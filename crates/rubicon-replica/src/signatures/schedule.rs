@@ -9,6 +9,7 @@ use std::{
 };
 
 use rubicon_engine::Application;
+use rubicon_runtime::Priority;
 use rubicon_types::MonotonicMs;
 
 use crate::batch::Batch;
@@ -17,6 +18,8 @@ use crate::batch::Batch;
 pub(super) const MIN_JOB_LENGTH: usize = 1024;
 /// A job takes batches until it has this many externals. More would gain nothing.
 pub(super) const MAX_JOB_LENGTH: usize = 16_384;
+/// A vote waits for the background jobs that have taken its batches, and they keep their low priority.
+const MAX_LATE_BACKGROUND_JOB_LENGTH: usize = 4096;
 /// With AVX-512, a job then runs for about a tenth of the slack, and with AVX2 for a third.
 const EXTERNALS_PER_SLACK_MS: usize = 80;
 /// A batch waits for others for at most its slack divided by this.
@@ -33,24 +36,29 @@ pub(super) enum Step {
     SetTimer(MonotonicMs),
 }
 
-/// A job starts at `deadline_ms`, or once `job_length` externals wait.
+/// A job starts at `deadline_ms`, or once enough externals wait for the slack that is left until `tick_ms`.
 #[derive(Clone, Copy)]
 struct Trigger {
     deadline_ms: MonotonicMs,
-    job_length: usize,
+    tick_ms: MonotonicMs,
 }
 
 impl Trigger {
     const NEVER: Self = Self {
         deadline_ms: MonotonicMs::MAX,
-        job_length: MAX_JOB_LENGTH,
+        tick_ms: MonotonicMs::MAX,
     };
 
     fn min(self, other: Self) -> Self {
         Self {
             deadline_ms: self.deadline_ms.min(other.deadline_ms),
-            job_length: self.job_length.min(other.job_length),
+            tick_ms: self.tick_ms.min(other.tick_ms),
         }
+    }
+
+    fn compute_job_length(self, now_ms: MonotonicMs) -> usize {
+        let slack_ms = self.tick_ms.saturating_sub(now_ms) as usize;
+        (slack_ms.saturating_mul(EXTERNALS_PER_SLACK_MS)).clamp(MIN_JOB_LENGTH, MAX_JOB_LENGTH)
     }
 }
 
@@ -65,6 +73,8 @@ struct Entry<A: Application> {
 /// The waiting batches of one priority.
 pub(super) struct Schedule<A: Application> {
     thread_count: usize,
+    /// The most that a job takes because of a backlog.
+    max_share: usize,
     entries: VecDeque<Entry<A>>,
     /// The sum over `entries`.
     external_count: usize,
@@ -77,9 +87,13 @@ pub(super) struct Schedule<A: Application> {
 }
 
 impl<A: Application> Schedule<A> {
-    pub fn new(thread_count: usize) -> Self {
+    pub fn new(thread_count: usize, priority: Priority) -> Self {
         Self {
             thread_count,
+            max_share: match priority {
+                Priority::Critical => MAX_JOB_LENGTH,
+                _ => MAX_LATE_BACKGROUND_JOB_LENGTH,
+            },
             entries: VecDeque::new(),
             external_count: 0,
             trigger: Trigger::NEVER,
@@ -100,10 +114,9 @@ impl<A: Application> Schedule<A> {
         if batch.is_claimed() {
             return;
         }
-        let job_length = slack_ms as usize * EXTERNALS_PER_SLACK_MS;
         let trigger = Trigger {
             deadline_ms: now_ms + slack_ms / WAIT_DIVISOR,
-            job_length: job_length.clamp(MIN_JOB_LENGTH, MAX_JOB_LENGTH),
+            tick_ms: now_ms + slack_ms,
         };
         self.trigger = self.trigger.min(trigger);
         self.external_count += batch.externals.len();
@@ -117,11 +130,8 @@ impl<A: Application> Schedule<A> {
 
     /// Call it after each change. Less than a job's externals also wait for the running jobs to end.
     pub fn poll_step(&mut self, now_ms: MonotonicMs) -> Option<Step> {
-        let Trigger {
-            deadline_ms,
-            job_length,
-        } = self.trigger;
-        let is_full = self.external_count >= job_length;
+        let deadline_ms = self.trigger.deadline_ms;
+        let is_full = self.external_count >= self.trigger.compute_job_length(now_ms);
         if self.is_job_queued || self.entries.is_empty() || (!is_full && self.running_count > 0) {
             None
         } else if is_full || now_ms >= deadline_ms {
@@ -140,9 +150,9 @@ impl<A: Application> Schedule<A> {
     }
 
     /// Claims the oldest batches. A backlog for every thread makes the job larger, whatever the slack.
-    pub fn start_job(&mut self) -> Vec<OwnedBatch<A>> {
-        let share = self.external_count / self.thread_count;
-        let job_length = share.clamp(self.trigger.job_length, MAX_JOB_LENGTH);
+    pub fn start_job(&mut self, now_ms: MonotonicMs) -> Vec<OwnedBatch<A>> {
+        let share = (self.external_count / self.thread_count).min(self.max_share);
+        let job_length = share.max(self.trigger.compute_job_length(now_ms));
         let (mut batches, mut external_count) = (Vec::new(), 0);
         while external_count < job_length
             && let Some(entry) = self.entries.pop_front()

@@ -3,6 +3,7 @@ use std::sync::{Arc, LazyLock};
 use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_ledger::{Action, PaymentContent, PaymentsApplication, SignedPayment};
+use rubicon_runtime::Priority;
 use rubicon_types::{Hash, MonotonicMs, TICK_MS, derive_account_key};
 
 use super::{
@@ -52,7 +53,7 @@ fn get_verdict(batch: &TestBatch) -> Option<bool> {
 fn start_jobs(schedule: &mut TestSchedule, now_ms: MonotonicMs) -> Vec<usize> {
     let start_job = || {
         (schedule.poll_step(now_ms) == Some(Step::SubmitJob)).then(|| {
-            let batches = schedule.start_job();
+            let batches = schedule.start_job(now_ms);
             batches.iter().map(|(_, batch)| batch.externals.len()).sum()
         })
     };
@@ -104,7 +105,8 @@ fn false_hints_change_no_verdict_and_isolate_no_owner() {
 
 #[test]
 fn batch_is_taken_by_one_job_and_a_freed_one_by_none() {
-    let [mut background, mut critical] = [4; 2].map(TestSchedule::new);
+    let [mut background, mut critical] =
+        [Priority::Background, Priority::Critical].map(|priority| TestSchedule::new(4, priority));
     let mut batches = push_batches(&mut background, 0, 3);
     critical.push_batch(START_MS, 0, 0, &batches[0]);
     assert_eq!(start_jobs(&mut critical, START_MS), [512]);
@@ -114,7 +116,7 @@ fn batch_is_taken_by_one_job_and_a_freed_one_by_none() {
 
 #[test]
 fn early_batches_wait_for_a_large_job_but_only_for_a_part_of_their_slack() {
-    let mut schedule = TestSchedule::new(4);
+    let mut schedule = TestSchedule::new(4, Priority::Background);
     let _batches = push_batches(&mut schedule, 320, 33);
     assert_eq!(start_jobs(&mut schedule, START_MS), [MAX_JOB_LENGTH]);
     schedule.finish_job();
@@ -129,7 +131,7 @@ fn early_batches_wait_for_a_large_job_but_only_for_a_part_of_their_slack() {
 
 #[test]
 fn batches_after_the_tick_wait_for_nothing_and_are_spread_over_the_threads() {
-    let mut schedule = TestSchedule::new(4);
+    let mut schedule = TestSchedule::new(4, Priority::Background);
     let _early_batches = push_batches(&mut schedule, 320, 1);
     assert_eq!(
         schedule.poll_step(START_MS),
@@ -141,12 +143,27 @@ fn batches_after_the_tick_wait_for_nothing_and_are_spread_over_the_threads() {
     assert_eq!(start_jobs(&mut schedule, START_MS)[..2], [4096, 3072]);
 }
 
+#[test]
+fn backlog_that_reaches_its_tick_is_taken_in_short_background_jobs() {
+    for (priority, expected) in [
+        (Priority::Background, 4096),
+        (Priority::Critical, MAX_JOB_LENGTH),
+    ] {
+        let mut schedule = TestSchedule::new(1, priority);
+        let _batches = push_batches(&mut schedule, 320, 40);
+        assert_eq!(start_jobs(&mut schedule, START_MS + 310)[0], expected);
+    }
+}
+
 /// 64 owners send 300,000 payments/s, and one of them has a forgery in every batch.
 #[test]
 fn forging_owner_makes_the_others_be_checked_twice_only_once_per_isolation() {
     const BATCH_LENGTH: usize = 700;
     const FORGER: u16 = 5;
-    let (mut schedule, isolated_owners) = (TestSchedule::new(4), IsolatedOwners::default());
+    let (mut schedule, isolated_owners) = (
+        TestSchedule::new(4, Priority::Background),
+        IsolatedOwners::default(),
+    );
     let templates = [false, true].map(|is_forged| create_batch(BATCH_LENGTH, is_forged));
     let mut run_flush = |elapsed_ms: u64| {
         let now_ms = START_MS + elapsed_ms;
@@ -156,10 +173,10 @@ fn forging_owner_makes_the_others_be_checked_twice_only_once_per_isolation() {
             (owner, Batch::new(Bytes::new(), payments, delivery))
         };
         let batches = Vec::from_iter((0..64).map(create_entry));
-        (batches.iter()).for_each(|(owner, batch)| schedule.push_batch(now_ms, 200, *owner, batch));
+        (batches.iter()).for_each(|(owner, batch)| schedule.push_batch(now_ms, 300, *owner, batch));
         let mut repeated_count = 0;
         while schedule.poll_step(now_ms + 20) == Some(Step::SubmitJob) {
-            repeated_count += verify_batches(&schedule.start_job(), &isolated_owners, now_ms);
+            repeated_count += verify_batches(&schedule.start_job(now_ms), &isolated_owners, now_ms);
             schedule.finish_job();
         }
         for (owner, batch) in &batches {
