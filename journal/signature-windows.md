@@ -82,3 +82,8 @@ Filling the cache delayed `/ready` by 0.6 to 0.9 µs per account. It now follows
 
 I expected clients to be able to spoil a hint, with repeated, opposite or small-order points. My test of that found no failing group. The owner takes the same root for `R` and `-R`,
 so they never cancel, and a zero denominator that is replaced by one gives the right x = 0.
+
+## Checks
+
+The fuzz target, extended to hints and the search for forgeries, found no difference from the library in 41,472 inputs (7 minutes). The tests of hints and limb bounds
+failed as they should without the curve check, the replacement of zero denominators and one reduction of the doubling, removed together.
