@@ -28,8 +28,9 @@ pub(crate) struct Cluster {
 
 impl Workload {
     /// Describes the chain that this workload runs on, with one gateway, indexer and archiver.
-    pub fn to_chain_spec(&self) -> ChainSpec {
-        ChainSpec {
+    pub fn to_chain_spec(&self) -> Result<ChainSpec> {
+        Ok(ChainSpec {
+            busy_test_accounts: crate::load::list_busy_senders(self)?,
             name: self.name.clone(),
             committee_size: self.committee_size,
             verifiers_per_validator: self.verifiers_per_validator.into(),
@@ -37,7 +38,7 @@ impl Workload {
             sites: self.sites.clone(),
             test_account_count: self.accounts.into(),
             ..ChainSpec::for_test_chain(self.seed, self.shards, self.validators)
-        }
+        })
     }
 }
 
@@ -48,7 +49,7 @@ impl Cluster {
             gateway_count: options.wallet_options.wallets.is_some().into(),
             indexer_count: options.indexer.into(),
             archiver_count: options.archiver.into(),
-            ..workload.to_chain_spec()
+            ..workload.to_chain_spec()?
         };
         let opening_accounts = OpeningAccounts::from(&spec);
         let (options, has_faults) = (

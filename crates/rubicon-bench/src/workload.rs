@@ -477,10 +477,16 @@ pub(crate) mod tests {
     #[test]
     fn every_shipped_workload_is_valid() {
         let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../workloads");
-        let entries: Vec<_> = std::fs::read_dir(directory).unwrap().collect();
-        assert!(entries.len() >= 12);
-        for entry in entries {
-            Workload::read_file(&entry.unwrap().path()).unwrap();
+        let paths: Vec<_> = (std::fs::read_dir(directory).unwrap())
+            .map(|entry| entry.unwrap().path())
+            .filter(|path| {
+                path.extension()
+                    .is_some_and(|extension| extension == "toml")
+            })
+            .collect();
+        assert!(paths.len() >= 12);
+        for path in paths {
+            Workload::read_file(&path).unwrap();
         }
     }
 

@@ -17,13 +17,13 @@ use rubicon_types::{
 };
 
 use crate::{
-    ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, RoleKind,
+    ChainSpec, Deployment, Host, HostList, KeySource, NodeConfig, OpeningAccounts, RoleKind,
     archivers::{self, ArchiveLayout},
     committees,
     deployment::{self, GENESIS_FILE, GENESIS_STATE_DIRECTORY, HostFile, TOPOLOGY_FILE},
     files, hosts,
     keys::{self, NodeKey},
-    opening_state::{self, OpeningAccounts, OpeningState},
+    opening_state::{self, OpeningState},
     ports::{self, NodePorts},
     sites,
 };

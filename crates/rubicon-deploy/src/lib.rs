@@ -22,6 +22,7 @@ mod process;
 mod sites;
 mod spec;
 mod supervisor;
+mod test_accounts;
 
 pub use admin::AdminClient;
 pub use committees::CommitteeRisk;
@@ -33,7 +34,7 @@ pub use hosts::{Host, HostList};
 pub use joining::{JoinRequest, JoinSpec};
 pub use keys::{KeySource, create_node_key};
 pub use local::{LocalCluster, LocalOptions};
-pub use opening_state::{ApplicationStates, OpeningAccounts};
+pub use opening_state::ApplicationStates;
 pub use ports::PortReservations;
 pub use rubicon_node::{
     FINAL_STEP, FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, Profile,
@@ -41,3 +42,4 @@ pub use rubicon_node::{
 };
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};
+pub use test_accounts::{OpeningAccounts, list_test_indexes};

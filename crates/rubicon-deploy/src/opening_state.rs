@@ -8,37 +8,13 @@ use rubicon_engine::{AccountOf, Application, ShardState};
 use rubicon_ledger::{Account, PaymentsState, TestAccounts};
 use rubicon_node::get_snapshot_path;
 use rubicon_types::{AccountState, Address, Hash, Header, ShardId, ShardSet};
-use serde::{Deserialize, Serialize};
 
-use crate::{ChainSpec, files};
+use crate::{ChainSpec, OpeningAccounts, files, list_test_indexes};
 
 /// Test addresses derived per task.
-const CHUNK_LENGTH: u64 = 1 << 16;
-
-/// The contents of a test chain's `opening.json`, which load generators and audits need.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct OpeningAccounts {
-    /// The seed of the [`TestAccounts`].
-    pub seed: u64,
-    /// The number of funded test accounts.
-    pub test_account_count: u64,
-    /// The balance of each.
-    pub test_account_balance: u64,
-    /// The other funded accounts.
-    pub opening_balances: Vec<(Address, u64)>,
-}
-
-impl From<&ChainSpec> for OpeningAccounts {
-    fn from(spec: &ChainSpec) -> Self {
-        Self {
-            seed: spec.seed,
-            test_account_count: spec.test_account_count,
-            test_account_balance: spec.get_test_account_balance(),
-            opening_balances: spec.opening_balances.clone(),
-        }
-    }
-}
+const CHUNK_LENGTH: usize = 1 << 14;
+/// Shards are built at the same time up to this many accounts, which bounds the memory.
+const MAX_CONCURRENT_ACCOUNTS: u64 = 32_000_000;
 
 /// What the genesis records about a shard's opening state.
 #[derive(Clone, Copy, Debug)]
@@ -147,18 +123,22 @@ pub(crate) fn build_opening_states(
         states.write_snapshots(written_shards, directory)?;
         return Ok(states.0.iter().map(|(state, _)| Some(*state)).collect());
     }
-    let chunks = derive_test_addresses(spec, built_shards);
-    let test_balance = spec.get_test_account_balance();
+    let (opening, accounts) = (OpeningAccounts::from(spec), TestAccounts::new(spec.seed));
+    let account_count = u32::try_from(spec.test_account_count)?;
+    let indexes = list_test_indexes(&accounts, account_count, spec.shard_count, built_shards);
+    let table = accounts.create_address_table(account_count);
     let build_shard = |shard: ShardId| {
-        let test_addresses = chunks.iter().flat_map(|chunk| &chunk[shard.index()]);
-        let listed = spec
-            .opening_balances
-            .iter()
-            .filter(|(address, _)| address.shard(spec.shard_count) == shard);
-        let mut balances: Vec<_> = test_addresses
-            .map(|&address| (address, test_balance))
-            .chain(listed.copied())
-            .collect();
+        let mut balances = vec![(Address::default(), 0); indexes[shard.index()].len()];
+        let index_chunks = indexes[shard.index()].par_chunks(CHUNK_LENGTH);
+        (balances.par_chunks_mut(CHUNK_LENGTH).zip(index_chunks)).for_each(
+            |(balances, indexes)| {
+                let accounts = table.derive_addresses(indexes).into_iter().zip(indexes);
+                for (balance, (address, index)) in balances.iter_mut().zip(accounts) {
+                    *balance = (address, opening.get_test_balance(*index));
+                }
+            },
+        );
+        balances.extend(opening.iter_listed_balances(shard, spec.shard_count));
         balances.par_sort_unstable_by_key(|&(address, _)| address);
         for pair in balances.windows(2) {
             ensure!(
@@ -172,42 +152,16 @@ pub(crate) fn build_opening_states(
             .then(|| get_snapshot_path(directory, shard));
         build_state(shard, &balances, path.as_deref())
     };
-    (0..spec.shard_count)
-        .into_par_iter()
-        .map(ShardId)
-        .map(|shard| {
-            built_shards
-                .contains(shard)
-                .then(|| build_shard(shard))
-                .transpose()
-        })
-        .collect()
-}
-
-/// Returns chunks of addresses, each split by shard. Shards outside `shards` are left empty.
-fn derive_test_addresses(spec: &ChainSpec, shards: ShardSet) -> Vec<Vec<Vec<Address>>> {
-    let accounts = TestAccounts::new(spec.seed);
-    let account_count = if shards.is_empty() {
-        0
-    } else {
-        spec.test_account_count
-    };
-    let derive_chunk = |chunk_index: u64| {
-        let start = chunk_index * CHUNK_LENGTH;
-        let mut by_shard = vec![Vec::new(); spec.shard_count.into()];
-        for address in accounts.derive_addresses(start..account_count.min(start + CHUNK_LENGTH)) {
-            let shard = address.shard(spec.shard_count);
-            if shards.contains(shard) {
-                by_shard[shard.index()].push(address);
-            }
+    let shard_account_count = (spec.test_account_count / u64::from(spec.shard_count)).max(1);
+    let wave_length = (MAX_CONCURRENT_ACCOUNTS / shard_account_count).max(1) as usize;
+    let mut states = vec![None; spec.shard_count.into()];
+    for shards in Vec::from_iter(built_shards.iter()).chunks(wave_length) {
+        let built = shards.par_iter().map(|shard| build_shard(*shard));
+        for (shard, state) in shards.iter().zip(built.collect::<Result<Vec<_>>>()?) {
+            states[shard.index()] = Some(state);
         }
-        by_shard.iter_mut().for_each(Vec::shrink_to_fit);
-        by_shard
-    };
-    (0..account_count.div_ceil(CHUNK_LENGTH))
-        .into_par_iter()
-        .map(derive_chunk)
-        .collect()
+    }
+    Ok(states)
 }
 
 fn build_state(

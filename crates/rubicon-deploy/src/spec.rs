@@ -1,13 +1,13 @@
 //! The parameters from which a chain is generated.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use rubicon_types::{
     Address, EpochConfig, Issuer, Limits, MAX_SHARDS, MoneyConfig, ShardId, ShardSet, VoteScheme,
 };
 
-use crate::{ApplicationStates, KeySource, files};
+use crate::{ApplicationStates, KeySource, OpeningAccounts, files};
 
 /// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
 /// 90 KB to a master block of 64 shards. See `journal/shard-certificates.md`.
@@ -68,6 +68,8 @@ pub struct ChainSpec {
     pub test_account_count: u64,
     /// Each test account's balance. `None` divides 2^62 among them.
     pub test_account_balance: Option<u64>,
+    /// The indexes of the test accounts that also share [`OpeningAccounts::BUSY_SUPPLY`].
+    pub busy_test_accounts: BTreeSet<u32>,
     /// Further funded accounts.
     pub opening_balances: Vec<(Address, u64)>,
     /// The accounts of another application than payments; see [`with_accounts`](Self::with_accounts).
@@ -101,6 +103,7 @@ impl ChainSpec {
             keys: KeySource::Seed,
             test_account_count: 0,
             test_account_balance: None,
+            busy_test_accounts: BTreeSet::new(),
             opening_balances: Vec::new(),
             application_states: None,
         }
@@ -127,7 +130,12 @@ impl ChainSpec {
             .opening_balances
             .iter()
             .map(|&(_, balance)| u128::from(balance));
-        u128::from(self.test_account_count) * u128::from(self.get_test_account_balance())
+        let busy_count = self.busy_test_accounts.len() as u64;
+        let busy_balance = OpeningAccounts::BUSY_SUPPLY
+            .checked_div(busy_count)
+            .unwrap_or(0);
+        u128::from(busy_count * busy_balance)
+            + u128::from(self.test_account_count) * u128::from(self.get_test_account_balance())
             + balances.sum::<u128>()
     }
 
@@ -139,7 +147,7 @@ impl ChainSpec {
     /// The effective balance of a test account.
     pub(crate) fn get_test_account_balance(&self) -> u64 {
         self.test_account_balance
-            .unwrap_or((1 << 62) / self.test_account_count.max(1))
+            .unwrap_or(OpeningAccounts::SHARED_SUPPLY / self.test_account_count.max(1))
     }
 
     /// One collator per shard, and a second for a single shard's standby.
@@ -219,6 +227,17 @@ impl ChainSpec {
             self.test_account_count == 0 || self.keys == KeySource::Seed,
             "anyone can derive the keys of test accounts, so only a test chain may have them"
         );
+        let (account_count, max_count) = (self.test_account_count, u64::from(u32::MAX));
+        ensure!(
+            account_count <= max_count,
+            "accounts is {account_count}; the limit is {max_count}"
+        );
+        if let Some(&index) = self.busy_test_accounts.last() {
+            ensure!(
+                u64::from(index) < account_count,
+                "busy_test_accounts has index {index}; expected less than {account_count}"
+            );
+        }
         let supply = self.sum_supply();
         ensure!(
             supply <= MAX_SUPPLY.into(),

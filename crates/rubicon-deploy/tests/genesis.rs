@@ -73,6 +73,7 @@ fn snapshots_hold_the_funded_accounts_and_match_the_genesis() {
     let spec = ChainSpec {
         test_account_count: 70_000,
         test_account_balance: Some(5),
+        busy_test_accounts: [3, 40_000].into(),
         opening_balances: vec![(listed, 9)],
         verifiers_per_validator: 2,
         ..ChainSpec::for_test_chain(7, 3, 4)
@@ -89,6 +90,7 @@ fn snapshots_hold_the_funded_accounts_and_match_the_genesis() {
     for (address, balance) in [
         (listed, 9),
         (TestAccounts::new(7).derive_address(69_999), 5),
+        (TestAccounts::new(7).derive_address(40_000), 5 + (1 << 60)),
     ] {
         let state = read_state(address.shard(3));
         assert_eq!(
@@ -104,7 +106,7 @@ fn snapshots_hold_the_funded_accounts_and_match_the_genesis() {
             .iter()
             .map(|shard| shard.supply)
             .sum::<u64>(),
-        350_009
+        350_009 + (1 << 61)
     );
 }
 

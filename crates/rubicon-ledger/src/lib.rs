@@ -63,7 +63,7 @@ pub use posting::{Asset, BalanceKind, ExecutedMessage, Posting};
 pub use public_keys::{InvalidPublicKey, check_public_key};
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};
-pub use test_accounts::{TestAccounts, TestSigner, find_public_key};
+pub use test_accounts::{AddressTable, TestAccounts, TestSigner, find_public_key};
 pub use trace::{create_outcome_leaf, list_bounces};
 pub use transfer::{FULL_SHARE_BASIS_POINTS, Transfer, TransferKind};
 pub use verdict::{Verdict, decide_displaced, decide_payment, is_expired_unused};

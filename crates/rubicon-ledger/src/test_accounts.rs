@@ -53,6 +53,20 @@ impl TestAccounts {
         (0..count).map(|_| Address(points.take_next().1)).collect()
     }
 
+    /// Prepares to derive any of the first `account_count` addresses as cheaply as consecutive ones.
+    pub fn create_address_table(&self, account_count: u32) -> AddressTable {
+        let list_points = |first: EdwardsPoint, step: EdwardsPoint, count: u32| {
+            let points = std::iter::successors(Some(first), |point| Some(point + step));
+            Vec::from_iter(points.take(count as usize))
+        };
+        let row_length = account_count.isqrt() + 1;
+        let row_step = EdwardsPoint::mul_base(&Scalar::from(row_length));
+        AddressTable {
+            rows: list_points(EdwardsPoint::mul_base(&self.base), row_step, row_length),
+            columns: list_points(EdwardsPoint::default(), ED25519_BASEPOINT_POINT, row_length),
+        }
+    }
+
     /// Creates a signer for all of these accounts. Each `stream` has its own nonces.
     pub fn create_signer(&self, stream: u64) -> TestSigner {
         let hash = Hash::of_value("rubicon/test-nonces", &(self.base.to_bytes(), stream));
@@ -65,6 +79,43 @@ impl TestAccounts {
 
     fn get_scalar(&self, index: u64) -> Scalar {
         self.base + Scalar::from(index)
+    }
+}
+
+/// Derives the address of any index as the sum of two points. It takes 10 MB for a billion accounts.
+#[derive(Debug)]
+pub struct AddressTable {
+    /// The public key of the first account of each row.
+    rows: Vec<EdwardsPoint>,
+    /// The multiples of the base point within a row.
+    columns: Vec<EdwardsPoint>,
+}
+
+impl AddressTable {
+    /// The number of addresses that share one field inversion.
+    pub const BATCH_LENGTH: usize = 64;
+
+    /// Derives the addresses of `indexes`, in order.
+    ///
+    /// # Panics
+    ///
+    /// May panic if an index is not below the table's `account_count`.
+    pub fn derive_addresses(&self, indexes: &[u32]) -> Vec<Address> {
+        let mut addresses = Vec::with_capacity(indexes.len());
+        for batch in indexes.chunks(Self::BATCH_LENGTH) {
+            let mut points = [EdwardsPoint::default(); Self::BATCH_LENGTH];
+            for (point, index) in points.iter_mut().zip(batch) {
+                let (index, row_length) = (*index as usize, self.columns.len());
+                *point = self.rows[index / row_length] + self.columns[index % row_length];
+            }
+            let compressed = EdwardsPoint::compress_batch(&points);
+            addresses.extend(
+                compressed[..batch.len()]
+                    .iter()
+                    .map(|point| Address(point.0)),
+            );
+        }
+        addresses
     }
 }
 
@@ -136,6 +187,19 @@ impl ConsecutivePoints {
 mod tests {
     use super::*;
     use rubicon_types::PublicKey;
+
+    #[test]
+    fn table_derives_the_address_of_any_index() {
+        let accounts = TestAccounts::new(1);
+        for account_count in [1, 99, 100, 101, u32::MAX] {
+            let indexes = Vec::from_iter((0..account_count).rev().take(101).chain([0]));
+            let expected = indexes
+                .iter()
+                .map(|index| accounts.derive_address((*index).into()));
+            let table = accounts.create_address_table(account_count);
+            assert_eq!(table.derive_addresses(&indexes), Vec::from_iter(expected));
+        }
+    }
 
     #[test]
     fn signatures_verify_only_under_the_signing_account() {

@@ -87,7 +87,8 @@ impl OnlineAudit {
                 pool: pool.clone(),
                 answers,
                 probed_accounts: population
-                    .list_addresses(shard)
+                    .list_accounts(shard)
+                    .map(|account| account.address)
                     .take(PROBED_ACCOUNT_COUNT)
                     .collect(),
             };
@@ -180,11 +181,13 @@ fn create_audit(run: &Run<'_>, population: &Population) -> Result<Audit> {
     let (opening_accounts, shard_count) = (&run.cluster.opening_accounts, run.workload.shards);
     let shards: Vec<ShardId> = run.shards.iter().collect();
     shards.into_par_iter().try_for_each(|shard| {
-        let listed = (opening_accounts.opening_balances.iter().copied())
-            .filter(|(address, _)| address.shard(shard_count) == shard);
-        let derived = population
-            .list_addresses(shard)
-            .map(|address| (address, opening_accounts.test_account_balance));
+        let listed = opening_accounts.iter_listed_balances(shard, shard_count);
+        let derived = (population.list_accounts(shard)).map(|account| {
+            (
+                account.address,
+                opening_accounts.get_test_balance(account.index),
+            )
+        });
         let mut balances = derived.chain(listed).peekable();
         while balances.peek().is_some() {
             audit.add_entry(

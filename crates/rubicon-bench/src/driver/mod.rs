@@ -289,9 +289,10 @@ impl<'a> Run<'a> {
         &self,
         config: &EpochConfig,
     ) -> Result<(Arc<Population>, Vec<ShardGenerator>)> {
-        let population = Arc::new(Population::new(
+        let population = Arc::new(Population::load(
             &self.workload,
             self.cluster.opening_accounts.seed,
+            self.shards,
         )?);
         let chain_id = *self.cluster.client.chain_id();
         let shards: Vec<ShardId> = self.shards.iter().collect();

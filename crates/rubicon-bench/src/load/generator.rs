@@ -16,7 +16,7 @@ use super::{Population, Random, create_random};
 use crate::timeline::Timeline;
 use crate::workload::{Class, Workload};
 
-const MAX_AMOUNT: u64 = 1_000_000;
+pub(super) const MAX_AMOUNT: u64 = 1_000_000;
 /// More than the whole supply of a bench chain, with room for the other transfers and the fee.
 const UNAFFORDABLE_AMOUNT: u64 = 3 << 62;
 const FORWARDING_LIFETIME_MS: u64 = 30_000;
@@ -122,7 +122,7 @@ impl ShardGenerator {
         // Of two rules for one account, the later in the file applies.
         let mut actions = BTreeMap::new();
         for rule in &workload.forwarding_rules {
-            let targets = ReceiverSampler::new(&rule.target, &population, seed, self.shard)?;
+            let mut targets = ReceiverSampler::new(&rule.target, &population, seed, self.shard)?;
             let (SenderSampler::OneOf(accounts), _) =
                 SenderSampler::new(&rule.accounts, &population, seed, self.shard)?
             else {

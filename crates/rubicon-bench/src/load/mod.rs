@@ -5,19 +5,20 @@
 
 mod arrivals;
 mod duplicates;
+mod estimates;
 mod generator;
 mod population;
 mod ranking;
 mod sampler;
-mod shard_weights;
 mod traffic;
 
 use rand::SeedableRng;
 use rubicon_types::Hash;
 
+pub use estimates::estimate_shard_weights;
+pub(crate) use estimates::list_busy_senders;
 pub(crate) use generator::{ShardGenerator, Submission, SubmissionKind, Tag};
 pub(crate) use population::Population;
-pub use shard_weights::estimate_shard_weights;
 pub use traffic::Traffic;
 
 type Random = rand::rngs::Xoshiro256PlusPlus;

@@ -1,102 +1,156 @@
-//! The funded accounts of a workload, divided into hot sets and the ordinary accounts of each shard.
+//! The funded accounts of a workload, divided into hot sets and ordinary accounts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
-use rand::RngExt;
 use rayon::prelude::*;
-use rubicon_ledger::TestAccounts;
-use rubicon_types::{Address, ShardId};
+use rubicon_deploy::list_test_indexes;
+use rubicon_ledger::{AddressTable, TestAccounts};
+use rubicon_types::{Address, ShardId, ShardSet};
 
-use super::create_random;
+use super::ranking::Ranking;
 use crate::workload::{Distribution, Workload};
 
-/// Addresses are derived in parallel chunks, one wave at a time, which bounds temporary memory.
-const CHUNK_LENGTH: u64 = 8192;
-const CHUNKS_PER_WAVE: u64 = 128;
+/// Up to this many addresses are kept, 512 MiB, which saves about 1 µs for each drawn account.
+const MAX_CACHED_ADDRESSES: u32 = 1 << 24;
+const CHUNK_LENGTH: usize = 8192;
 
 /// A test account, with the index that gives its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Account {
+pub(crate) struct Account {
     pub address: Address,
     pub index: u32,
 }
 
-/// Every funded account. Ordinary accounts have *positions*, which run through the shards in order.
+/// Every funded account. An ordinary account's *position* is its index, not counting the hot accounts.
 pub(crate) struct Population {
     pub(super) keys: TestAccounts,
-    pub(super) ordinary: Vec<Vec<Account>>,
-    /// The first position of each shard, and then the number of ordinary accounts.
-    pub(super) shard_offsets: Vec<u32>,
+    pub(super) shard_count: u8,
     pub(super) hot_sets: BTreeMap<String, Vec<Account>>,
+    /// The indexes of each shard's ordinary accounts. It is empty for a shard that is not loaded.
+    pub(super) ordinary: Vec<Vec<u32>>,
+    account_count: u32,
+    /// For each hot account in the order of their indexes, the number of ordinary accounts before it.
+    hot_positions: Vec<u32>,
+    hot_indexes: Vec<u32>,
+    table: AddressTable,
+    /// Every address by its index, or none.
+    pub(super) cached_addresses: Vec<Address>,
 }
 
 impl Population {
-    /// Derives the accounts of `key_seed`, which is the seed of the chain's genesis.
+    /// Chooses the hot sets among the accounts of `key_seed`, which is the seed of the chain's genesis.
     pub fn new(workload: &Workload, key_seed: u64) -> Result<Self> {
         let keys = TestAccounts::new(key_seed);
-        let mut ordinary = derive_accounts(&keys, workload.accounts.into(), workload.shards);
-        let mut hot_sets = BTreeMap::new();
-        for (set, (size, shard)) in list_hot_sets(workload)? {
-            let accounts = take_hot_set(&mut ordinary, workload.seed, set, size, shard)?;
-            hot_sets.insert(set.to_owned(), accounts);
-        }
-        let mut shard_offsets = vec![0];
-        for (shard, accounts) in ordinary.iter().enumerate() {
-            shard_offsets.push(shard_offsets[shard] + accounts.len() as u32);
-        }
-        Ok(Self {
+        let mut population = Self {
+            shard_count: workload.shards,
+            hot_sets: BTreeMap::new(),
+            ordinary: vec![Vec::new(); workload.shards.into()],
+            account_count: workload.accounts,
+            hot_positions: Vec::new(),
+            hot_indexes: Vec::new(),
+            table: keys.create_address_table(workload.accounts),
+            cached_addresses: Vec::new(),
             keys,
-            ordinary,
-            shard_offsets,
-            hot_sets,
-        })
+        };
+        let (mut hot_indexes, mut sets) =
+            (BTreeSet::new(), Vec::from_iter(list_hot_sets(workload)?));
+        // A set of any shard could otherwise take the accounts that a set of one shard needs.
+        sets.sort_by_key(|(_, (_, shard))| shard.is_none());
+        for (set, (size, shard)) in sets {
+            let ranking = Ranking::new(workload.seed, &format!("hot {set}"), workload.accounts);
+            let candidates = (0..workload.accounts).map(|rank| ranking.get_position(rank));
+            let accounts: Vec<_> = (population.iter_accounts(candidates))
+                .filter(|account| {
+                    shard.is_none_or(|shard| population.get_shard(account).0 == shard)
+                })
+                .filter(|account| hot_indexes.insert(account.index))
+                .take(size as usize)
+                .collect();
+            ensure!(
+                accounts.len() == size as usize,
+                "hot set {set:?} has n = {size}, but only {} accounts are available",
+                accounts.len()
+            );
+            population.hot_sets.insert(set.to_owned(), accounts);
+        }
+        population.hot_positions = (0..)
+            .zip(&hot_indexes)
+            .map(|(count, index)| index - count)
+            .collect();
+        population.hot_indexes = hot_indexes.into_iter().collect();
+        Ok(population)
     }
 
-    /// Iterates over the funded accounts of `shard`, hot ones included.
-    pub fn list_addresses(&self, shard: ShardId) -> impl Iterator<Item = Address> {
-        let hot_accounts = (self.hot_sets.values().flatten())
-            .filter(move |account| account.address.shard(self.get_shard_count()) == shard);
-        (hot_accounts.chain(&self.ordinary[shard.index()])).map(|account| account.address)
+    /// Like [`Self::new`], and lists the ordinary accounts of `shards` and of each shard that a
+    /// distribution names. That derives every address once.
+    pub fn load(workload: &Workload, key_seed: u64, mut shards: ShardSet) -> Result<Self> {
+        for distribution in workload.list_distributions() {
+            if let Distribution::OneShard { shard } = distribution {
+                shards.insert(ShardId(*shard));
+            }
+        }
+        let mut population = Self::new(workload, key_seed)?;
+        let (keys, count) = (&population.keys, population.account_count);
+        population.ordinary = list_test_indexes(keys, count, workload.shards, shards);
+        (population.ordinary.par_iter_mut()).for_each(|indexes| {
+            indexes.retain(|index| population.hot_indexes.binary_search(index).is_err());
+        });
+        if count <= MAX_CACHED_ADDRESSES {
+            let mut addresses = vec![Address::default(); count as usize];
+            (addresses.par_chunks_mut(CHUNK_LENGTH).enumerate()).for_each(|(index, chunk)| {
+                let start = (index * CHUNK_LENGTH) as u64;
+                chunk.copy_from_slice(&keys.derive_addresses(start..start + chunk.len() as u64));
+            });
+            population.cached_addresses = addresses;
+        }
+        Ok(population)
     }
 
-    pub(super) fn get_shard_count(&self) -> u8 {
-        self.ordinary.len() as u8
+    /// Iterates over the funded accounts of the loaded `shard`, hot ones included.
+    pub fn list_accounts(&self, shard: ShardId) -> impl Iterator<Item = Account> {
+        let hot_accounts = (self.hot_sets.values().flatten().copied())
+            .filter(move |account| self.get_shard(account) == shard);
+        hot_accounts.chain(self.iter_accounts(self.ordinary[shard.index()].iter().copied()))
+    }
+
+    /// Iterates over the accounts with `indexes`. It takes those a batch ahead.
+    pub(super) fn iter_accounts(
+        &self,
+        mut indexes: impl Iterator<Item = u32>,
+    ) -> impl Iterator<Item = Account> {
+        let derive_batch = move || {
+            let batch = Vec::from_iter(indexes.by_ref().take(AddressTable::BATCH_LENGTH));
+            let addresses = match self.cached_addresses.is_empty() {
+                true => self.table.derive_addresses(&batch),
+                false => (batch
+                    .iter()
+                    .map(|index| self.cached_addresses[*index as usize]))
+                .collect(),
+            };
+            (!batch.is_empty()).then(|| addresses.into_iter().zip(batch))
+        };
+        (std::iter::from_fn(derive_batch).flatten())
+            .map(|(address, index)| Account { address, index })
+    }
+
+    pub(super) fn get_shard(&self, account: &Account) -> ShardId {
+        account.address.shard(self.shard_count)
     }
 
     pub(super) fn get_ordinary_count(&self) -> u32 {
-        self.shard_offsets[self.ordinary.len()]
+        self.account_count - self.hot_indexes.len() as u32
     }
 
-    pub(super) fn get_ordinary(&self, position: u32) -> &Account {
-        let shard = self
-            .shard_offsets
-            .partition_point(|offset| *offset <= position)
-            - 1;
-        &self.ordinary[shard][(position - self.shard_offsets[shard]) as usize]
+    /// Returns the index of the ordinary account at `position`.
+    pub(super) fn get_index(&self, position: u32) -> u32 {
+        position + self.hot_positions.partition_point(|hot| *hot <= position) as u32
     }
-}
 
-fn derive_accounts(keys: &TestAccounts, count: u64, shard_count: u8) -> Vec<Vec<Account>> {
-    let capacity = (count / u64::from(shard_count)) as usize * 51 / 50;
-    let mut shards: Vec<_> = (0..shard_count)
-        .map(|_| Vec::with_capacity(capacity))
-        .collect();
-    for wave_start in (0..count).step_by((CHUNK_LENGTH * CHUNKS_PER_WAVE) as usize) {
-        let chunks: Vec<Vec<Address>> = (0..CHUNKS_PER_WAVE)
-            .into_par_iter()
-            .map(|chunk| wave_start + chunk * CHUNK_LENGTH)
-            .map(|start| keys.derive_addresses(start..count.min(start + CHUNK_LENGTH)))
-            .collect();
-        for (index, address) in (wave_start..).zip(chunks.into_iter().flatten()) {
-            let account = Account {
-                address,
-                index: index as u32,
-            };
-            shards[address.shard(shard_count).index()].push(account);
-        }
+    /// Returns the position of the ordinary account `index`.
+    pub(super) fn get_position(&self, index: u32) -> u32 {
+        index - self.hot_indexes.partition_point(|hot| *hot < index) as u32
     }
-    shards
 }
 
 /// Lists each hot set's size and shard. A class that names a smaller `n` draws from a prefix.
@@ -114,31 +168,4 @@ fn list_hot_sets(workload: &Workload) -> Result<BTreeMap<&str, (u32, Option<u8>)
         }
     }
     Ok(sets)
-}
-
-fn take_hot_set(
-    ordinary: &mut [Vec<Account>],
-    seed: u64,
-    set: &str,
-    size: u32,
-    shard: Option<u8>,
-) -> Result<Vec<Account>> {
-    let shards = match shard {
-        Some(shard) => &mut ordinary[shard.into()..=shard.into()],
-        None => ordinary,
-    };
-    let candidate_count: usize = shards.iter().map(Vec::len).sum();
-    ensure!(
-        size as usize <= candidate_count,
-        "hot set {set:?} has n = {size}, but only {candidate_count} accounts are available"
-    );
-    let mut random = create_random(seed, &format!("hot {set}"), 0);
-    let mut accounts = Vec::new();
-    while accounts.len() < size as usize {
-        let candidates = &mut shards[random.random_range(0..shards.len())];
-        if !candidates.is_empty() {
-            accounts.push(candidates.swap_remove(random.random_range(0..candidates.len())));
-        }
-    }
-    Ok(accounts)
 }

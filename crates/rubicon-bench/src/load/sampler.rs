@@ -4,6 +4,7 @@ use anyhow::{Result, bail, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_distr::{Zipf, weighted::WeightedAliasIndex};
+use rubicon_ledger::AddressTable;
 use rubicon_types::{Address, ShardId};
 
 use super::population::{Account, Population};
@@ -14,14 +15,29 @@ use crate::workload::Distribution;
 const FIRST_FRESH_INDEX: u64 = 1 << 32;
 const FRESH_BATCH_LENGTH: u64 = 256;
 
+/// Ordinary accounts that are drawn ahead, because deriving addresses is far cheaper in batches.
+#[derive(Default)]
+pub(super) struct DrawnAccounts(Vec<Account>);
+
+impl DrawnAccounts {
+    fn take_next(&mut self, population: &Population, draw_index: impl FnMut() -> u32) -> Account {
+        if self.0.is_empty() {
+            let indexes = std::iter::repeat_with(draw_index).take(AddressTable::BATCH_LENGTH);
+            self.0.extend(population.iter_accounts(indexes));
+            self.0.reverse();
+        }
+        self.0.pop().expect("the batch was refilled")
+    }
+}
+
 /// A sender distribution conditioned on one shard.
 pub(super) enum SenderSampler {
-    Uniform,
+    Uniform(DrawnAccounts),
     /// Draws an index into the shard's ordinary accounts.
-    Weighted(WeightedAliasIndex<f64>),
+    Weighted(WeightedAliasIndex<f64>, DrawnAccounts),
     OneOf(Vec<Account>),
     /// The index of the last drawn ordinary account.
-    RoundRobin(usize),
+    RoundRobin(usize, DrawnAccounts),
     /// The unused senders of the last derived batch, with their key indexes.
     Fresh(Vec<(u64, Address)>),
 }
@@ -35,28 +51,30 @@ impl SenderSampler {
         seed: u64,
         shard: ShardId,
     ) -> Result<(Self, f64)> {
-        check_not_empty(distribution, population)?;
-        let shard_count = population.get_shard_count();
-        let total_count = population.get_ordinary_count();
-        let positions =
-            population.shard_offsets[shard.index()]..population.shard_offsets[shard.index() + 1];
+        check_not_empty(distribution, population, shard)?;
+        let (shard_count, total_count) = (population.shard_count, population.get_ordinary_count());
+        let indexes = &population.ordinary[shard.index()];
+        let (drawn, uniform_share) = (
+            DrawnAccounts::default(),
+            indexes.len() as f64 / f64::from(total_count),
+        );
         Ok(match distribution {
-            Distribution::Zipf { exponent, set } if !positions.is_empty() => {
+            Distribution::Zipf { exponent, set } if !indexes.is_empty() => {
                 let ranking = Ranking::new(seed, set, total_count);
-                let weights: Vec<f64> = positions
-                    .map(|position| (f64::from(ranking.get_rank(position)) + 1.0).powf(-exponent))
+                let weights: Vec<f64> = (indexes.iter())
+                    .map(|index| ranking.get_rank(population.get_position(*index)))
+                    .map(|rank| compute_zipf_weight(rank, *exponent))
                     .collect();
                 let share = weights.iter().sum::<f64>() / sum_zipf_weights(total_count, *exponent);
-                (Self::Weighted(WeightedAliasIndex::new(weights)?), share)
+                (
+                    Self::Weighted(WeightedAliasIndex::new(weights)?, drawn),
+                    share,
+                )
             }
-            Distribution::Uniform | Distribution::Zipf { .. } | Distribution::SameShard => (
-                Self::Uniform,
-                positions.len() as f64 / f64::from(total_count),
-            ),
-            Distribution::RoundRobin => (
-                Self::RoundRobin(0),
-                positions.len() as f64 / f64::from(total_count),
-            ),
+            Distribution::Uniform | Distribution::Zipf { .. } | Distribution::SameShard => {
+                (Self::Uniform(drawn), uniform_share)
+            }
+            Distribution::RoundRobin => (Self::RoundRobin(0, drawn), uniform_share),
             Distribution::Hot { n, set, .. } => {
                 let mut accounts = population.hot_sets[set][..*n as usize].to_vec();
                 accounts.retain(|account| account.address.shard(shard_count) == shard);
@@ -64,7 +82,7 @@ impl SenderSampler {
                 (Self::OneOf(accounts), share)
             }
             Distribution::OneShard { shard: only_shard } => {
-                (Self::Uniform, f64::from(*only_shard == shard.0))
+                (Self::Uniform(drawn), f64::from(*only_shard == shard.0))
             }
             Distribution::Fresh => (Self::Fresh(Vec::new()), 1.0 / f64::from(shard_count)),
         })
@@ -79,13 +97,15 @@ impl SenderSampler {
     ) -> (u64, Address) {
         let ordinary = &population.ordinary[shard.index()];
         let account = match self {
-            Self::Uniform => draw_uniform(ordinary, random),
-            Self::Weighted(weights) => &ordinary[random.sample(&*weights)],
-            Self::OneOf(accounts) => draw_uniform(accounts, random),
-            Self::RoundRobin(index) => {
-                *index = (*index + 1) % ordinary.len();
-                &ordinary[*index]
+            Self::Uniform(drawn) => drawn.take_next(population, || draw_uniform(ordinary, random)),
+            Self::Weighted(weights, drawn) => {
+                drawn.take_next(population, || ordinary[random.sample(&*weights)])
             }
+            Self::OneOf(accounts) => draw_uniform(accounts, random),
+            Self::RoundRobin(index, drawn) => drawn.take_next(population, || {
+                *index = (*index + 1) % ordinary.len();
+                ordinary[*index]
+            }),
             Self::Fresh(unused) => return draw_fresh_sender(unused, population, shard, random),
         };
         (account.index.into(), account.address)
@@ -94,10 +114,10 @@ impl SenderSampler {
 
 /// A receiver distribution.
 pub(super) enum ReceiverSampler {
-    Uniform,
-    Zipf(Zipf<f64>, Ranking),
+    Uniform(DrawnAccounts),
+    Zipf(Zipf<f64>, Ranking, DrawnAccounts),
     OneOf(Vec<Account>),
-    OneShard(ShardId),
+    OneShard(ShardId, DrawnAccounts),
     Fresh,
 }
 
@@ -108,47 +128,56 @@ impl ReceiverSampler {
         seed: u64,
         sender_shard: ShardId,
     ) -> Result<Self> {
-        check_not_empty(distribution, population)?;
-        let total_count = population.get_ordinary_count();
+        check_not_empty(distribution, population, sender_shard)?;
+        let (total_count, drawn) = (population.get_ordinary_count(), DrawnAccounts::default());
         Ok(match distribution {
-            Distribution::Uniform => Self::Uniform,
+            Distribution::Uniform => Self::Uniform(drawn),
             Distribution::Zipf { exponent, set } => Self::Zipf(
                 Zipf::new(total_count.into(), *exponent)?,
                 Ranking::new(seed, set, total_count),
+                drawn,
             ),
             Distribution::Hot { n, set, .. } => {
                 Self::OneOf(population.hot_sets[set][..*n as usize].to_vec())
             }
-            Distribution::OneShard { shard } => Self::OneShard(ShardId(*shard)),
-            Distribution::SameShard => Self::OneShard(sender_shard),
+            Distribution::OneShard { shard } => Self::OneShard(ShardId(*shard), drawn),
+            Distribution::SameShard => Self::OneShard(sender_shard, drawn),
             Distribution::RoundRobin => bail!("dist \"round_robin\" is valid only for the sender"),
             Distribution::Fresh => Self::Fresh,
         })
     }
 
-    pub fn draw(&self, population: &Population, random: &mut Random) -> Address {
+    pub fn draw(&mut self, population: &Population, random: &mut Random) -> Address {
         let total_count = population.get_ordinary_count();
         let account = match self {
-            Self::Uniform => population.get_ordinary(random.random_range(0..total_count)),
-            Self::Zipf(zipf, ranking) => {
-                let rank = (random.sample(zipf) as u32).clamp(1, total_count) - 1;
-                population.get_ordinary(ranking.get_position(rank))
-            }
+            Self::Uniform(drawn) => drawn.take_next(population, || {
+                population.get_index(random.random_range(0..total_count))
+            }),
+            Self::Zipf(zipf, ranking, drawn) => drawn.take_next(population, || {
+                let rank = (random.sample(*zipf) as u32).clamp(1, total_count) - 1;
+                population.get_index(ranking.get_position(rank))
+            }),
             Self::OneOf(accounts) => draw_uniform(accounts, random),
-            Self::OneShard(shard) => draw_uniform(&population.ordinary[shard.index()], random),
+            Self::OneShard(shard, drawn) => drawn.take_next(population, || {
+                draw_uniform(&population.ordinary[shard.index()], random)
+            }),
             Self::Fresh => return rubicon_ledger::find_public_key(Address(random.random())),
         };
         account.address
     }
 }
 
-fn check_not_empty(distribution: &Distribution, population: &Population) -> Result<()> {
+fn check_not_empty(
+    distribution: &Distribution,
+    population: &Population,
+    sender_shard: ShardId,
+) -> Result<()> {
     let has_accounts = match distribution {
         Distribution::Uniform | Distribution::Zipf { .. } | Distribution::RoundRobin => {
             population.get_ordinary_count() > 0
         }
         Distribution::OneShard { shard } => !population.ordinary[usize::from(*shard)].is_empty(),
-        Distribution::SameShard => !population.ordinary.iter().any(Vec::is_empty),
+        Distribution::SameShard => !population.ordinary[sender_shard.index()].is_empty(),
         Distribution::Hot { .. } | Distribution::Fresh => true,
     };
     ensure!(
@@ -158,8 +187,8 @@ fn check_not_empty(distribution: &Distribution, population: &Population) -> Resu
     Ok(())
 }
 
-fn draw_uniform<'a>(accounts: &'a [Account], random: &mut Random) -> &'a Account {
-    accounts
+fn draw_uniform<T: Copy>(accounts: &[T], random: &mut Random) -> T {
+    *accounts
         .choose(random)
         .expect("a sampler in use has accounts")
 }
@@ -178,7 +207,7 @@ fn draw_fresh_sender(
         let addresses = population
             .keys
             .derive_addresses(start..start + FRESH_BATCH_LENGTH);
-        let shard_count = population.get_shard_count();
+        let shard_count = population.shard_count;
         unused.extend(
             (start..)
                 .zip(addresses)
@@ -187,8 +216,13 @@ fn draw_fresh_sender(
     }
 }
 
+/// The weight of the zero-based `rank`.
+pub(super) fn compute_zipf_weight(rank: u32, exponent: f64) -> f64 {
+    (f64::from(rank) + 1.0).powf(-exponent)
+}
+
 /// Sums `rank^-exponent` over `1..=count`, with the midpoint rule for the long, flat tail.
-fn sum_zipf_weights(count: u32, exponent: f64) -> f64 {
+pub(super) fn sum_zipf_weights(count: u32, exponent: f64) -> f64 {
     let exact_count = count.min(10_000);
     let head: f64 = (1..=exact_count)
         .map(|rank| f64::from(rank).powf(-exponent))

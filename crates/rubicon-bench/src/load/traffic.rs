@@ -19,7 +19,11 @@ pub struct Traffic {
 impl Traffic {
     /// Starts a run at `start_unix_ms`.
     pub fn new(workload: &Workload, start_unix_ms: u64) -> Result<Self> {
-        let population = Arc::new(Population::new(workload, workload.seed)?);
+        let population = Arc::new(Population::load(
+            workload,
+            workload.seed,
+            ShardSet::all(workload.shards),
+        )?);
         let config = EpochConfig::new(workload.shards);
         let generators = (ShardSet::all(workload.shards).iter())
             .map(|shard| {
@@ -35,7 +39,9 @@ impl Traffic {
 
     /// The genesis accounts of `shard`.
     pub fn list_addresses(&self, shard: ShardId) -> impl Iterator<Item = Address> {
-        self.population.list_addresses(shard)
+        self.population
+            .list_accounts(shard)
+            .map(|account| account.address)
     }
 
     /// The next payments of `shard`, up to `elapsed_ms` after the start.

@@ -177,8 +177,8 @@ fn describe_chain(arguments: &Arguments) -> Result<ChainSpec> {
 }
 
 fn describe_workload_chain(workload: &Workload, arguments: &Arguments) -> Result<ChainSpec> {
-    let mut spec = workload.to_chain_spec();
-    // The estimate derives every account, so it is printed for the other hosts' runs.
+    let mut spec = workload.to_chain_spec()?;
+    // The estimate uses floating point, so it is printed for hosts whose results could differ.
     if spec.verifiers_per_validator > 1 && arguments.shard_weights.is_empty() {
         spec.shard_weights = estimate_shard_weights(workload)?;
         let weights: Vec<_> = spec.shard_weights.iter().map(u64::to_string).collect();

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use rubicon_ledger::verify_payments;
-use rubicon_types::Address;
+use rubicon_types::{Address, ShardSet};
 
 use super::*;
 use crate::workload::tests::{UNIFORM, parse_class};
@@ -11,12 +11,20 @@ const START_UNIX_MS: u64 = 1_800_000_000_000;
 /// Generates the whole load of a class, shard after shard: about 20,000 submissions.
 fn generate_load(class_fields: &str) -> Vec<Submission> {
     let workload = parse_class(class_fields).unwrap();
-    let population = Arc::new(Population::new(&workload, 1).unwrap());
+    let population = Arc::new(Population::load(&workload, 1, ShardSet::all(4)).unwrap());
+    generate_shard_loads(&workload, |_| population.clone())
+}
+
+fn generate_shard_loads(
+    workload: &Workload,
+    get_population: impl Fn(ShardId) -> Arc<Population>,
+) -> Vec<Submission> {
     let config = EpochConfig::new(workload.shards);
     let mut submissions = Vec::new();
     for shard in (0..workload.shards).map(ShardId) {
         let mut generator =
-            ShardGenerator::new(&workload, population.clone(), Hash::ZERO, &config, shard).unwrap();
+            ShardGenerator::new(workload, get_population(shard), Hash::ZERO, &config, shard)
+                .unwrap();
         while let Some(submission) = generator.take_due(START_UNIX_MS, u64::MAX) {
             assert_eq!(submission.payment.sender().shard(workload.shards), shard);
             submissions.push(submission);
@@ -49,6 +57,40 @@ fn count_addresses(addresses: impl Iterator<Item = Address>) -> Vec<(Address, us
 #[test]
 fn same_seed_gives_the_same_load() {
     assert_eq!(generate_load(UNIFORM), generate_load(UNIFORM));
+}
+
+#[test]
+fn parts_that_hold_only_their_own_shard_and_no_address_generate_the_same_load() {
+    for fields in [
+        "sender = { dist = 'zipf', exponent = 1, set = 'a' }\nreceiver = { dist = 'uniform' }",
+        "sender = { dist = 'hot', n = 40, set = 'a' }\nreceiver = { dist = 'one_shard', shard = 2 }",
+    ] {
+        let workload = parse_class(fields).unwrap();
+        let load_part = |shard| {
+            let mut population =
+                Population::load(&workload, 1, [shard].into_iter().collect()).unwrap();
+            assert!(shard == ShardId(3) || population.ordinary[3].is_empty());
+            population.cached_addresses.clear();
+            Arc::new(population)
+        };
+        assert_eq!(
+            generate_shard_loads(&workload, load_part),
+            generate_load(fields)
+        );
+    }
+}
+
+#[test]
+fn ordinary_receivers_are_all_accounts_but_the_hot_ones() {
+    let load = generate_load(
+        "sender = { dist = 'hot', n = 1500, set = 'm' }\nreceiver = { dist = 'uniform' }",
+    );
+    let receivers: BTreeSet<_> = load.iter().map(get_receiver).collect();
+    assert_eq!(receivers.len(), 500);
+    assert!(
+        load.iter()
+            .all(|item| !receivers.contains(&item.payment.sender()))
+    );
 }
 
 #[test]
