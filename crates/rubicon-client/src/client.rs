@@ -18,6 +18,7 @@ use crate::{
     routing::{Routing, StateWatch},
     sequences::SequenceAllocators,
     server::{Server, is_protocol_error},
+    shared::SharedQueues,
     stream::Predecessors,
 };
 
@@ -54,6 +55,7 @@ struct ClientState {
     /// By shard.
     predecessors: Vec<Predecessors>,
     sequence_allocators: SequenceAllocators,
+    shared_queues: SharedQueues,
 }
 
 /// Bounds the calls in flight that fetch one shard's evidence for submitted payments.
@@ -167,6 +169,7 @@ impl Client {
                     .map(|_| Predecessors::default())
                     .collect(),
                 sequence_allocators: SequenceAllocators::default(),
+                shared_queues: SharedQueues::new(genesis.shard_count()),
                 call_limits: genesis
                     .shards
                     .iter()
@@ -337,6 +340,10 @@ impl Client {
 
     pub(crate) fn sequence_allocators(&self) -> &SequenceAllocators {
         &self.0.sequence_allocators
+    }
+
+    pub(crate) fn shared_queues(&self) -> &SharedQueues {
+        &self.0.shared_queues
     }
 
     pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {

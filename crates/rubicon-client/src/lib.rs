@@ -36,11 +36,13 @@ mod routing;
 mod sequences;
 mod server;
 mod settlement;
+mod shared;
 mod stall_reasons;
 mod statement;
 pub mod statement_text;
 mod status;
 mod stream;
+mod submit;
 mod subscription;
 
 pub use bytes::Bytes;
@@ -67,4 +69,5 @@ pub use rubicon_types::{
 pub use stream::{
     PaymentSender, Predecessors, Reservation, ResultReceiver, SendQueue, StreamOptions, Submission,
 };
+pub use submit::{Resends, SubmitOptions};
 pub use subscription::Subscription;

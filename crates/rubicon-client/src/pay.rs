@@ -1,23 +1,15 @@
-//! Sending one payment and waiting for its result.
+//! Signing an action with the next sequence number, and waiting for its result.
 
 use std::time::Duration;
 
-use bytes::Bytes;
 use rubicon_ledger::{AccountSigner, Action, Recipient, SignedPayment};
 use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
 use crate::{
     Client, ClientError,
-    proto::{
-        PaymentLocator, PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel,
-    },
-    server::Backoff,
-    status::Lookup,
+    proto::{PaymentResult, PaymentStatus, WaitLevel},
 };
-
-const MIN_RESEND_DELAY: Duration = Duration::from_millis(50);
-const MAX_RESEND_DELAY: Duration = Duration::from_secs(5);
 
 /// The settings of [`Client::execute_action`].
 #[derive(Clone, Debug)]
@@ -141,99 +133,6 @@ impl Client {
                 || tokio::time::Instant::now() >= deadline
             {
                 return Ok(SentPayment { payment, result });
-            }
-        }
-    }
-
-    /// Sends `payment` until its result is final, or the refusal is one that waiting does not end.
-    /// A payment of any age gets its original result.
-    ///
-    /// After `timeout`, returns `DEBITED` if that is proved, or else the last refusal or `UNKNOWN`.
-    pub async fn submit_until_final(
-        &self,
-        payment: &SignedPayment,
-        wait_level: WaitLevel,
-        timeout: Duration,
-    ) -> PaymentResult {
-        let mut result = PaymentResult::default();
-        let resend = async {
-            loop {
-                if let Ok(answer) = self.submit_payment(payment, WaitLevel::Debited).await {
-                    result = answer;
-                }
-                // An owner does not look up a payment that its version lacks, although that one can expire too.
-                if result.reason() == Reason::UnsupportedFormat
-                    && let Ok(status) = self
-                        .get_status(&PaymentLocator::from_payment(payment))
-                        .await
-                    && status.status().is_final()
-                {
-                    result = status;
-                }
-                if wait_level == WaitLevel::Settled {
-                    result = self.wait_for_settlement(payment, result.clone()).await;
-                }
-                let is_finished = match result.status() {
-                    PaymentStatus::Refused => {
-                        !result.is_retryable_refusal()
-                            || result.reason() == Reason::InsufficientFunds
-                    }
-                    status => status.is_final() || status == PaymentStatus::Pruned,
-                };
-                if is_finished {
-                    break;
-                }
-                let delay = Duration::from_millis(result.retry_after_ms.into());
-                tokio::time::sleep(delay.clamp(MIN_RESEND_DELAY, MAX_RESEND_DELAY)).await;
-            }
-        };
-        let _ = tokio::time::timeout(timeout, resend).await;
-        result.shard = payment.sender().shard(self.shard_count()).0.into();
-        result.with_id(payment.id())
-    }
-
-    /// Sends `payment` and returns its first result: a proved final one, a refusal, or `PRUNED`.
-    ///
-    /// It follows owner changes and reconnects without limit, so call it under a timeout.
-    pub async fn submit_payment(
-        &self,
-        payment: &SignedPayment,
-        wait_level: WaitLevel,
-    ) -> Result<PaymentResult, ClientError> {
-        let result = match self.send_payment(payment).await?.to_refusal() {
-            Some(refusal) => refusal.into(),
-            None => match self.prove_submission(payment).await {
-                Lookup::Decided(decision) => decision.result,
-                Lookup::Undecided(undecided) => undecided,
-            },
-        };
-        Ok(match wait_level {
-            WaitLevel::Settled => self.wait_for_settlement(payment, result).await,
-            WaitLevel::Debited => result,
-        }
-        .with_id(payment.id()))
-    }
-
-    /// Returns the server's unproved answer.
-    async fn send_payment(&self, payment: &SignedPayment) -> Result<PaymentResult, ClientError> {
-        let request = SubmitPaymentRequest {
-            chain_id: Bytes::copy_from_slice(&self.chain_id().0),
-            wait_level: WaitLevel::Debited.into(),
-            payment: payment.as_bytes().clone(),
-        };
-        let mut backoff = Backoff::default();
-        loop {
-            let route = self
-                .resolve_route(payment.sender().shard(self.shard_count()))
-                .await;
-            let mut stub = route.server.get_stream_stub();
-            let response = tokio::select! {
-                response = stub.submit_payment(request.clone()) => response,
-                () = self.wait_for_route_change(&route) => continue,
-            };
-            match response.map_err(ClientError::from) {
-                Err(error) if error.is_retryable() => backoff.wait().await,
-                outcome => return Ok(outcome?.into_inner()),
             }
         }
     }

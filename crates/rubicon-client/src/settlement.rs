@@ -76,6 +76,10 @@ impl<T: Send + 'static> Settler<T> {
         if self.tracker.is_empty() {
             self.epoch = self.client.get_restart_epoch();
         }
+        self.track_debit(token, payment, debited);
+    }
+
+    fn track_debit(&mut self, token: T, payment: &SignedPayment, debited: PaymentResult) {
         let v1_payment = (debited.logical_time == 0).then(|| Box::new(payment.clone()));
         self.tracker
             .add_debit((token, v1_payment), payment, debited);
@@ -83,6 +87,31 @@ impl<T: Send + 'static> Settler<T> {
         self.states
             .get_or_insert_with(|| self.client.watch_states())
             .mark_changed();
+    }
+
+    /// Like [`add_debit`](Self::add_debit), for a debit that was proved in the restart epoch `epoch`.
+    /// Returns `token` if a later recovery may have dropped its block.
+    pub fn add_debit_of_epoch(
+        &mut self,
+        token: T,
+        payment: &SignedPayment,
+        debited: PaymentResult,
+        epoch: u32,
+    ) -> Result<(), T> {
+        if self.tracker.is_empty() {
+            self.epoch = self.client.get_restart_epoch();
+        }
+        if epoch < self.epoch {
+            return Err(token);
+        }
+        self.track_debit(token, payment, debited);
+        Ok(())
+    }
+
+    /// Ends the wait of each payment whose token `is_abandoned`. Its result becomes `PRUNED`.
+    pub fn abandon_debits(&mut self, is_abandoned: impl Fn(&T) -> bool) {
+        self.tracker
+            .abandon_debits(|(token, _)| is_abandoned(token));
     }
 
     /// Waits for at least one result. Cancel-safe.
@@ -220,28 +249,6 @@ fn answer_shared_probe(
 }
 
 impl Client {
-    /// Waits until the credits of `payment` are proved, if `result` is the `DEBITED` that this
-    /// client has just returned for it. Any other result is returned at once.
-    ///
-    /// It waits without limit, so call it under a timeout.
-    pub async fn wait_for_settlement(
-        &self,
-        payment: &SignedPayment,
-        result: PaymentResult,
-    ) -> PaymentResult {
-        if result.status() != PaymentStatus::Debited {
-            return result;
-        }
-        let mut settler = Settler::new(self.clone());
-        settler.add_debit((), payment, result);
-        settler
-            .receive_results()
-            .await
-            .remove(0)
-            .1
-            .with_id(payment.id())
-    }
-
     /// Returns `decided`, or its settlement if it is a debit whose credits the master state shows as
     /// executed. Behind a gateway, it first waits for the state at `reported_height`. A debit has the
     /// reason `UNAVAILABLE` if no server sends that state, or proves the outcome of an executed credit.

@@ -54,7 +54,7 @@ impl Rubicon for Gateway {
             )));
         }
         let result = match SignedPayment::decode(chain_id, request.payment) {
-            Ok(payment) => Gateway::submit_payment(self, &payment, wait_level).await?,
+            Ok(payment) => Gateway::submit_payment(self, &payment, wait_level).await,
             Err(_) => PaymentResult::from_refusal(Reason::Malformed),
         };
         Ok(Response::new(result))

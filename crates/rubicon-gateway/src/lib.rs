@@ -10,9 +10,7 @@ mod fork_file;
 mod grpc;
 mod http;
 mod limits;
-mod multiplexer;
 mod router;
-mod stream_shares;
 mod submit_stream;
 mod unexecuted;
 
@@ -20,24 +18,20 @@ use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use rubicon_client::{
-    Client, ClientError,
-    proto::{ChainInfo, PaymentLocator, PaymentResult, Reason, WaitLevel},
+    Client, ClientError, Resends, SubmitOptions,
+    proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
 };
 use rubicon_ledger::SignedPayment;
 use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use tokio::net::TcpListener;
 
 use crate::{
-    activity::Activity, fork_file::ForkFile, limits::Limits, multiplexer::Multiplexer,
-    unexecuted::UnexecutedPayments,
+    activity::Activity, fork_file::ForkFile, limits::Limits, unexecuted::UnexecutedPayments,
 };
 pub use config::GatewayConfig;
 pub use rubicon_listener::{TlsConfig, TrustedProxies};
 
 const STATUS_AFTER_TIMEOUT: Duration = Duration::from_secs(1);
-/// How often a single submission is repeated while it is refused as `expiring`. Its shard's next
-/// final block proves the expiry.
-const MAX_EXPIRING_RESENDS: usize = 2;
 
 /// A gateway cannot start.
 #[derive(Debug, thiserror::Error)]
@@ -64,7 +58,6 @@ struct GatewayState {
     limits: Limits,
     activity: Activity,
     fork_file: ForkFile,
-    multiplexer: Multiplexer,
     unexecuted: Mutex<UnexecutedPayments>,
 }
 
@@ -85,7 +78,6 @@ impl Gateway {
             limits: Limits::new(&config),
             fork_file,
             activity: Activity::new(&client),
-            multiplexer: Multiplexer::new(&client),
             unexecuted: Mutex::default(),
             client,
             config,
@@ -131,41 +123,33 @@ impl Gateway {
         &self,
         payment: &SignedPayment,
         wait_level: WaitLevel,
-    ) -> Result<PaymentResult, ClientError> {
-        let client = &self.0.client;
+    ) -> PaymentResult {
+        let (client, caller) = (&self.0.client, Caller::current());
         metrics::counter!("rubicon_gateway_payments_total").increment(1);
-        let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
-        let (caller, mut answer) = (Caller::current(), None);
-        self.0.unexecuted.lock().add_payment(payment);
-        let submission = async {
-            let submit = || self.0.multiplexer.submit_payment(payment, caller.id());
-            let mut result = submit().await?;
-            for _ in 0..MAX_EXPIRING_RESENDS {
-                if result.reason() == Reason::Expiring {
-                    tokio::time::sleep(Duration::from_millis(2 * rubicon_types::TICK_MS)).await;
-                    result = submit().await?;
-                }
-            }
-            let result = answer.insert(result);
-            self.0.unexecuted.lock().record_result(payment.id(), result);
-            if wait_level == WaitLevel::Settled {
-                *result = client.wait_for_settlement(payment, result.clone()).await;
-            }
-            Ok::<_, ClientError>(())
+        let options = SubmitOptions {
+            wait_level,
+            resends: Resends::WhileExpiring,
+            client: caller.id(),
         };
-        tokio::select! {
-            outcome = submission => outcome?,
-            () = tokio::time::sleep(timeout) => {}
-            () = caller.wait_for_drain_deadline() => {}
+        let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
+        let deadline = async {
+            let _ = tokio::time::timeout(timeout, caller.wait_for_drain_deadline()).await;
+        };
+        self.0.unexecuted.lock().add_payment(payment);
+        if let Some(result) = client.submit_until(payment, options, deadline).await {
+            self.0
+                .unexecuted
+                .lock()
+                .record_result(payment.id(), &result);
+            return result;
         }
-        if answer.is_none() {
-            let locator = PaymentLocator::from_payment(payment);
-            let status = tokio::time::timeout(STATUS_AFTER_TIMEOUT, client.get_status(&locator));
-            answer = status.await.ok().and_then(Result::ok);
-        }
-        Ok(PaymentResult {
-            shard: payment.sender().shard(client.shard_count()).0.into(),
-            ..answer.unwrap_or_default().with_id(payment.id())
-        })
+        let locator = PaymentLocator::from_payment(payment);
+        // Boxed, so that each waiting request stays small.
+        let status = Box::pin(client.get_status(&locator));
+        let status = tokio::time::timeout(STATUS_AFTER_TIMEOUT, status).await;
+        client.complete_result(
+            payment,
+            status.ok().and_then(Result::ok).unwrap_or_default(),
+        )
     }
 }

@@ -21,7 +21,7 @@ use tonic::{Status, Streaming};
 use crate::Gateway;
 
 /// What an unanswered payment occupies besides its encoding.
-pub(crate) const PAYMENT_OVERHEAD_BYTES: usize = 256;
+const PAYMENT_OVERHEAD_BYTES: usize = 256;
 
 /// Reads a stream's requests, and tags each payment with its index.
 struct Forwarder {

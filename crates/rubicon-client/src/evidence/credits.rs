@@ -259,13 +259,23 @@ impl<T> CreditTracker<T> {
     /// Ends the wait for the credits of `query`, which no server can prove. Their payments become `PRUNED`.
     pub(crate) fn mark_pruned(&mut self, query: CreditQuery) {
         for credit in query.credits {
-            let result = &mut self.debits.waiting[credit.debit_index].result;
-            *result = PaymentResult {
-                status: PaymentStatus::Pruned.into(),
-                shard: result.shard,
-                ..PaymentResult::default()
-            };
-            self.debits.decide_credit(credit, false, 0);
+            self.debits.prune_credit(credit);
+        }
+    }
+
+    /// Ends the wait for the credits of each payment whose token `is_abandoned`. It becomes `PRUNED`.
+    pub(crate) fn abandon_debits(&mut self, is_abandoned: impl Fn(&T) -> bool) {
+        for destination in &mut self.destinations {
+            destination.credits.retain(|_, credits| {
+                credits.retain(|credit| {
+                    let is_kept = !is_abandoned(&self.debits.waiting[credit.debit_index].token);
+                    if !is_kept {
+                        self.debits.prune_credit(*credit);
+                    }
+                    is_kept
+                });
+                !credits.is_empty()
+            });
         }
     }
 
@@ -303,6 +313,16 @@ impl CreditQuery {
 }
 
 impl<T> Debits<T> {
+    fn prune_credit(&mut self, credit: Credit) {
+        let result = &mut self.waiting[credit.debit_index].result;
+        *result = PaymentResult {
+            status: PaymentStatus::Pruned.into(),
+            shard: result.shard,
+            ..PaymentResult::default()
+        };
+        self.decide_credit(credit, false, 0);
+    }
+
     fn decide_credit(&mut self, credit: Credit, has_bounced: bool, master_height: u64) {
         let Debit {
             result,
@@ -409,6 +429,21 @@ mod tests {
             assert!(tracker.apply_header(&header, 10).is_empty());
             assert_eq!(take_tokens(&mut tracker), expected);
         }
+        assert!(tracker.is_empty());
+    }
+
+    #[test]
+    fn abandoned_payment_is_removed_without_settling() {
+        let mut tracker = CreditTracker::new(2);
+        add_payment(&mut tracker, 10, &[HOT, REMOTE]);
+        add_payment(&mut tracker, 20, &[HOT]);
+        tracker.abandon_debits(|token| *token == 10);
+        tracker.apply_header(&create_header(0, 5), 10);
+        let results = tracker.take_results().into_iter();
+        assert_eq!(
+            Vec::from_iter(results.map(|(token, result)| (token, result.status()))),
+            [(10, PaymentStatus::Pruned), (20, PaymentStatus::Settled)]
+        );
         assert!(tracker.is_empty());
     }
 

@@ -99,11 +99,12 @@ async fn pay_as_superseded(
         Client::from_chain_info(chain_info).unwrap(),
         get_sender_key(),
     );
+    let server = owner.clone();
+    tokio::spawn(async move { crate::mock::answer_payments(&server, Superseded).await });
     let answer_calls = async {
         loop {
             tokio::select! {
                 () = answer_call(&owner.accounts, prove_account(&key.address(), 9, LATER_MASTER_HEIGHT)) => {}
-                () = answer_call(&owner.payments, create_result(Superseded)) => {}
                 (request, responder) = owner.statuses.accept_call() => {
                     let (_, payment) = request.locator.unwrap().parse(client.chain_id()).unwrap();
                     let mut result = prove(&payment.unwrap());

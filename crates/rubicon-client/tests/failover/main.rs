@@ -20,7 +20,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::FutureExt;
 use mock::{
-    Collator, answer_call, answer_statuses, create_payment, create_result, create_transfers,
+    Collator, answer_call, answer_payments, answer_statuses, create_payment, create_result,
+    create_transfers,
     evidence::{LATER_MASTER_HEIGHT, prove_account, prove_block, prove_outcome},
     read_payments, refuse_then_execute, send_results, start_collators, wait_for,
 };
@@ -295,14 +296,35 @@ async fn missing_history_is_not_reported_as_a_missing_payment() {
 async fn payment_into_a_stalled_shard_is_debited_at_the_timeout() {
     let payment = create_transfers(0, 1);
     let (client, owner) = connect_with_statuses(&[prove_outcome(&payment, Outcome::Executed)]);
-    let (result, ()) = tokio::join!(
-        client.submit_until_final(&payment, WaitLevel::Settled, Duration::from_secs(4)),
-        answer_call(&owner.payments, create_result(PaymentStatus::Settled)),
-    );
+    tokio::spawn(async move { answer_payments(&owner, PaymentStatus::Settled).await });
+    let timeout = Duration::from_secs(4);
+    let result = (client.submit_until_final(&payment, WaitLevel::Settled, timeout)).await;
     assert_eq!(
         (result.status(), result.height, result.fee),
         (PaymentStatus::Debited, 1, 1)
     );
+}
+
+#[tokio::test]
+async fn single_payments_share_a_stream_and_copies_share_a_submission() {
+    let (client, owner) = connect_with_statuses(&[]);
+    let payments = [0, 1, 0].map(create_payment);
+    let calls = (payments.iter()).map(|payment| client.submit_payment(payment, WaitLevel::Settled));
+    let execute_payments = async {
+        let (mut requests, responder) = owner.submissions.accept_call().await;
+        assert_eq!(read_payments(&mut requests, 2).await.len(), 2);
+        for (index, payment) in (0..).zip(&payments[..2]) {
+            let response = mock::evidence::prove_execution(index, payment);
+            responder.send(Ok(response)).unwrap();
+        }
+        (requests, responder)
+    };
+    let calls = futures::future::try_join_all(calls);
+    let (results, _call) = wait_for(async { tokio::join!(calls, execute_payments) }).await;
+    for (result, payment) in results.unwrap().iter().zip(&payments) {
+        assert_eq!(result.status(), PaymentStatus::Settled);
+        assert_eq!(result.id, payment.id().0[..]);
+    }
 }
 
 #[tokio::test]

@@ -88,6 +88,20 @@ pub fn answer_statuses(server: &Arc<Collator>, result: PaymentResult) {
     });
 }
 
+/// Answers every payment of the next `Submit` call of `server` with `status`, without evidence.
+pub async fn answer_payments(server: &Collator, status: PaymentStatus) {
+    let (mut requests, responder) = server.submissions.accept_call().await;
+    let mut indexes = 0..;
+    while let Ok(Some(request)) = requests.message().await {
+        let count = request.payments.len();
+        send_results(
+            &responder,
+            &Vec::from_iter(indexes.by_ref().take(count)),
+            status,
+        );
+    }
+}
+
 pub fn create_result(status: PaymentStatus) -> PaymentResult {
     PaymentResult {
         status: status.into(),

@@ -91,7 +91,7 @@ pub(super) async fn submit_payment(
         Wait::Settled => WaitLevel::Settled,
         Wait::Debited => WaitLevel::Debited,
     };
-    let result = gateway.submit_payment(&payment, wait_level).await?;
+    let result = gateway.submit_payment(&payment, wait_level).await;
     let (status, mut body) = (
         select_status_code(&result, wait_level),
         ResultJson::new(&result, &payment.action()),
