@@ -15,7 +15,7 @@ use prost::{
 };
 use tonic::{
     Status,
-    codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
+    codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
 use tonic_prost::{ProstCodec, ProstDecoder};
 
@@ -26,6 +26,10 @@ const MAX_PAYMENTS_PER_REQUEST: usize = 65_536;
 const PAYMENTS_FIELD: u32 = 3;
 /// Room for the other fields' values for each payment.
 const MAX_OTHER_FIELD_BYTES: usize = 24 * MAX_PAYMENTS_PER_REQUEST;
+/// Each call allocates two buffers, which grow as needed, and a waiting payment keeps one. tonic's have 8 KiB.
+const INITIAL_BUFFER_BYTES: usize = 256;
+/// The encoded messages from which a stream yields a chunk; tonic's default.
+const YIELD_THRESHOLD_BYTES: usize = 32 << 10;
 
 #[derive(Default)]
 pub(crate) struct ApiCodec<T, U>(ProstCodec<T, U>);
@@ -59,6 +63,10 @@ impl<T: Message> Encoder for ApiEncoder<T> {
         message.encode_raw(buffer);
         Ok(())
     }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        BufferSettings::new(INITIAL_BUFFER_BYTES, YIELD_THRESHOLD_BYTES)
+    }
 }
 
 impl<U: Message + Default + 'static> Decoder for ApiDecoder<U> {
@@ -74,6 +82,10 @@ impl<U: Message + Default + 'static> Decoder for ApiDecoder<U> {
         let request = (message.as_ref()).and_then(|message| (message as &dyn Any).downcast_ref());
         request.map_or(Ok(()), check_sequence_count)?;
         Ok(message)
+    }
+
+    fn buffer_settings(&self) -> BufferSettings {
+        BufferSettings::new(INITIAL_BUFFER_BYTES, YIELD_THRESHOLD_BYTES)
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::{num::NonZeroU32, path::PathBuf};
 
-use rubicon_listener::{Peers, PortConfig, TlsConfig, TrustedProxies};
+use rubicon_listener::{Peers, TlsConfig, TrustedProxies};
 use serde::{Deserialize, Serialize};
 
 /// TLS and limits. Every key is optional.
@@ -47,10 +47,10 @@ pub struct GatewayConfig {
 impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
-            max_connections: 10_000,
-            max_buffered_mib: PortConfig::default().max_buffered_mib,
+            max_connections: 20_000,
+            max_buffered_mib: 640,
             max_requests_per_s: const { NonZeroU32::new(50_000).unwrap() },
-            max_concurrent_requests: 50_000,
+            max_concurrent_requests: 100_000,
             max_submit_streams: 128,
             max_unanswered_bytes: const { NonZeroU32::new(64 << 20).unwrap() },
             max_subscriptions: 1024,

@@ -19,6 +19,8 @@ use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, service::R
 
 use crate::Gateway;
 
+pub(crate) const SUBMIT_PAYMENT_PATH: &str = "/rubicon.v1.Rubicon/SubmitPayment";
+
 type Reply<T> = Result<Response<T>, Status>;
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {

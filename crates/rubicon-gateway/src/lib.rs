@@ -16,7 +16,6 @@ mod unexecuted;
 
 use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
-use parking_lot::Mutex;
 use rubicon_client::{
     Client, ClientError, Resends, SubmitOptions,
     proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
@@ -26,7 +25,7 @@ use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
 use tokio::net::TcpListener;
 
 use crate::{
-    activity::Activity, fork_file::ForkFile, limits::Limits, unexecuted::UnexecutedPayments,
+    activity::Activity, fork_file::ForkFile, limits::Limits, unexecuted::UnexecutedStripes,
 };
 pub use config::GatewayConfig;
 pub use rubicon_listener::{TlsConfig, TrustedProxies};
@@ -58,7 +57,7 @@ struct GatewayState {
     limits: Limits,
     activity: Activity,
     fork_file: ForkFile,
-    unexecuted: Mutex<UnexecutedPayments>,
+    unexecuted: UnexecutedStripes,
 }
 
 impl Gateway {
@@ -73,12 +72,13 @@ impl Gateway {
                 tls: config.tls.clone(),
                 peers: config.peers.clone(),
                 trusted_proxies: config.trusted_proxies.clone(),
+                small_paths: &[http::SUBMIT_PATH, grpc::SUBMIT_PAYMENT_PATH],
                 ..PortConfig::default()
             })?,
             limits: Limits::new(&config),
             fork_file,
             activity: Activity::new(&client),
-            unexecuted: Mutex::default(),
+            unexecuted: UnexecutedStripes::default(),
             client,
             config,
         })))
@@ -135,11 +135,14 @@ impl Gateway {
         let deadline = async {
             let _ = tokio::time::timeout(timeout, caller.wait_for_drain_deadline()).await;
         };
-        self.0.unexecuted.lock().add_payment(payment);
+        self.0
+            .unexecuted
+            .lock_stripe(payment.id())
+            .add_payment(payment);
         if let Some(result) = client.submit_until(payment, options, deadline).await {
             self.0
                 .unexecuted
-                .lock()
+                .lock_stripe(payment.id())
                 .record_result(payment.id(), &result);
             return result;
         }

@@ -6,12 +6,16 @@
 use std::collections::HashMap;
 
 use bytes::Bytes;
+use parking_lot::{Mutex, MutexGuard};
 use rubicon_client::proto::{PaymentResult, PaymentStatus, Reason};
 use rubicon_ledger::SignedPayment;
 use rubicon_types::Hash;
 
-/// The size of one generation: about 30,000 payments with one transfer.
-const MAX_GENERATION_BYTES: usize = 8 << 20;
+/// The separately locked parts, since every single submission uses one twice.
+const STRIPE_COUNT: usize = 32;
+/// The size of one generation. All stripes together have about 110,000 payments with one transfer,
+/// which is more than can be in flight.
+const MAX_GENERATION_BYTES: usize = 1 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 
 struct Entry {
@@ -21,6 +25,16 @@ struct Entry {
     copy_count: u64,
     /// The reason if the last of those submissions was refused.
     refusal: Option<Reason>,
+}
+
+#[derive(Default)]
+pub(crate) struct UnexecutedStripes([Mutex<UnexecutedPayments>; STRIPE_COUNT]);
+
+impl UnexecutedStripes {
+    /// Locks the stripe that has the payment `id`.
+    pub fn lock_stripe(&self, id: &Hash) -> MutexGuard<'_, UnexecutedPayments> {
+        self.0[usize::from(id.0[0]) % STRIPE_COUNT].lock()
+    }
 }
 
 /// Two generations of encoded payments by id. A full `current` one replaces `previous`.

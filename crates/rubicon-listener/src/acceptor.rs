@@ -15,7 +15,10 @@ use std::{
 use axum::Router;
 use rubicon_api::credential::verify_credential;
 use rubicon_types::{Hash, NodeId, PublicKey, Role, Topology};
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    io::Errno,
+    process::{Resource, getrlimit},
+};
 use tokio::{
     net::TcpListener,
     sync::watch,
@@ -30,6 +33,10 @@ use crate::{
 };
 
 const LISTEN_BACKLOG: u32 = 16_384;
+/// The open files that connections leave to the process, unless that is over a quarter of its limit.
+const MIN_RESERVED_FILES: u64 = 1024;
+/// The connections that are closed when the process has no file left for a new one.
+const EXHAUSTION_EVICTION_COUNT: usize = 64;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// How long a drain waits for results: over twice the time in which a payment normally settles.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,7 +51,7 @@ const DRAIN_POLL_INTERVAL: Duration = Duration::from_millis(10);
 pub struct PortConfig {
     /// The names of `max_connections` and `max_buffered_mib` in refusals and metrics.
     pub limit_names: [&'static str; 2],
-    /// Open connections. It is lowered to 3/4 of the process's limit on open files.
+    /// Open connections. It is lowered to leave a part of the limit on open files to the process.
     pub max_connections: u32,
     /// The memory of all requests, unanswered payments and unsent responses.
     pub max_buffered_mib: u32,
@@ -54,6 +61,8 @@ pub struct PortConfig {
     pub peers: Option<Peers>,
     /// The proxies whose clients each get their own share of the limits.
     pub trusted_proxies: TrustedProxies,
+    /// The paths whose handlers keep so little state that a request is charged a quarter of the usual.
+    pub small_paths: &'static [&'static str],
 }
 
 impl Default for PortConfig {
@@ -65,6 +74,7 @@ impl Default for PortConfig {
             tls: None,
             peers: None,
             trusted_proxies: TrustedProxies::default(),
+            small_paths: &[],
         }
     }
 }
@@ -90,6 +100,7 @@ pub(crate) struct Port {
     pub drain_deadline: CancellationToken,
     pub drained: CancellationToken,
     pub trusted_proxies: TrustedProxies,
+    pub small_paths: &'static [&'static str],
     is_draining: AtomicBool,
     peers: Option<Peers>,
     /// The processes for which the port reserves capacity, and whether each is a gateway.
@@ -106,7 +117,9 @@ fn collect_node_ids(topology: &Topology) -> HashMap<PublicKey, (NodeId, bool)> {
 impl Port {
     pub fn new(config: PortConfig) -> Arc<Self> {
         let max_files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        let max_connections = u64::from(config.max_connections).min(max_files / 4 * 3) as usize;
+        let reserved_files = (max_files / 16).max(MIN_RESERVED_FILES).min(max_files / 4);
+        let max_connections =
+            u64::from(config.max_connections).min(max_files - reserved_files) as usize;
         let [connections_name, bytes_name] = config.limit_names;
         let node_ids = config
             .peers
@@ -127,6 +140,7 @@ impl Port {
             node_ids: watch::Sender::new(node_ids.unwrap_or_default()),
             peers: config.peers,
             trusted_proxies: config.trusted_proxies,
+            small_paths: config.small_paths,
         })
     }
 
@@ -199,6 +213,9 @@ impl Acceptor {
                 Ok(connection) => connection,
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
+                    if Errno::from_io_error(&error) == Some(Errno::MFILE) {
+                        (self.port.connections).evict_connections(EXHAUSTION_EVICTION_COUNT);
+                    }
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }

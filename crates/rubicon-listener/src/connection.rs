@@ -60,6 +60,8 @@ const PROXY_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_READ_BUFFER_BYTES: u32 = 32 << 10;
 /// The charge for a request's task, headers and initial buffers.
 const REQUEST_BYTES: usize = 24 << 10;
+/// The same for a request to one of [`PortConfig::small_paths`](crate::PortConfig::small_paths).
+const SMALL_REQUEST_BYTES: usize = 6 << 10;
 /// A status message travels in a header. One above the client's limit would end the whole connection.
 const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 const RETRY_AFTER_S: u32 = 1;
@@ -201,7 +203,16 @@ impl ConnectionService {
         let head_bytes: usize = (request.headers().iter())
             .map(|(name, value)| name.as_str().len() + value.len())
             .sum();
-        let _permit = caller.reserve_bytes(REQUEST_BYTES.max(2 * head_bytes))?;
+        let fixed_bytes = match self
+            .connection
+            .port
+            .small_paths
+            .contains(&request.uri().path())
+        {
+            true => SMALL_REQUEST_BYTES,
+            false => REQUEST_BYTES,
+        };
+        let permit = caller.reserve_bytes(fixed_bytes.max(2 * head_bytes))?;
         let outcome = Arc::new(BodyOutcome::default());
         let (head, body) = request.into_parts();
         let body = RequestBody::new(body, framing, caller.clone(), Arc::downgrade(&outcome))?;
@@ -222,7 +233,8 @@ impl ConnectionService {
                     inner,
                     caller,
                     large_answer,
-                    _permit,
+                    permit: Arc::new(permit),
+                    has_sent_chunk: false,
                 })
             })),
         }

@@ -1,7 +1,8 @@
 //! A named limit: fair shares for the public, and a reserve for each process of the topology.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
+use foldhash::HashMap;
 use futures::{Stream, StreamExt, stream::BoxStream};
 use parking_lot::Mutex;
 use rubicon_types::NodeId;
@@ -31,7 +32,7 @@ struct PermitPool {
     value: usize,
     capacity: Capacity,
     separates_forwarded_clients: bool,
-    /// Those of which something is held.
+    /// The public's, and those of which something is held.
     shares: Mutex<HashMap<SharesKey, Shares>>,
     usage_ratio: metrics::Gauge,
 }
@@ -84,6 +85,13 @@ impl Limit {
         })
     }
 
+    /// Closes up to `count` connections of the public, each of the client that holds the most.
+    pub(crate) fn evict_connections(&self, count: usize) {
+        if let Some(shares) = self.0.shares.lock().get_mut(&(None, None)) {
+            (0..count).for_each(|_| shares.evict_connection());
+        }
+    }
+
     /// Takes a permit for a call of the [current caller](Caller::current) that ends by itself.
     pub fn acquire_permit(&self) -> Result<Permit, Status> {
         self.acquire_units(&Caller::current(), 1, Priority::Request)
@@ -131,7 +139,8 @@ impl Limit {
         if let count @ 1.. = std::mem::take(&mut shares.eviction_count) {
             metrics::counter!("rubicon_api_evictions_total", "limit" => name).increment(count);
         }
-        if shares.unit_count() == 0 {
+        // The public's tables keep their capacity for the next burst.
+        if shares.unit_count() == 0 && caller.node.is_some() {
             all_shares.remove(&key);
         }
         output

@@ -24,6 +24,8 @@ const BUFFER_GROWTH_FACTOR: usize = 2;
 const MIN_CHUNK_BYTES: usize = 8 << 10;
 /// How much of an HTTP body's declared length is charged before it arrives. Handlers refuse more.
 const MAX_DECLARED_BYTES: u64 = 128 << 10;
+/// The part of a body's buffer that the request's fixed charge covers, so that a small body takes no lock.
+const INCLUDED_BYTES: usize = 2 << 10;
 
 /// How a request's body is divided into messages.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,7 +79,9 @@ impl RequestBody {
         let body = Self {
             inner,
             framing,
-            permit: caller.reserve_bytes(BUFFER_GROWTH_FACTOR * declared_bytes)?,
+            permit: caller.reserve_bytes(
+                (BUFFER_GROWTH_FACTOR * declared_bytes).saturating_sub(INCLUDED_BYTES),
+            )?,
             caller,
             outcome,
             parser: MessageParser::default(),
@@ -103,10 +107,17 @@ impl RequestBody {
         let mut window_bytes = 0;
         match self.framing {
             Framing::Http => {
-                self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(MIN_CHUNK_BYTES);
+                // The last chunk is parsed at once.
+                let min_bytes = if self.inner.is_end_stream() {
+                    0
+                } else {
+                    MIN_CHUNK_BYTES
+                };
+                self.buffer_bytes += BUFFER_GROWTH_FACTOR * data.len().max(min_bytes);
+                let charged_bytes = self.buffer_bytes.saturating_sub(INCLUDED_BYTES);
                 return self
                     .permit
-                    .resize(self.buffer_bytes.max(self.permit.unit_count()));
+                    .resize(charged_bytes.max(self.permit.unit_count()));
             }
             Framing::Grpc(method) => {
                 let has_completed = self.parser.parse_bytes(data);
@@ -119,7 +130,7 @@ impl RequestBody {
                 }
             }
         }
-        self.permit.resize(self.buffer_bytes + window_bytes)
+        (self.permit).resize((self.buffer_bytes + window_bytes).saturating_sub(INCLUDED_BYTES))
     }
 
     /// Completes if the client has not sent what it owes in time.
@@ -177,6 +188,13 @@ impl Body for RequestBody {
 impl Drop for RequestBody {
     /// A handler that is still running keeps the decoded message.
     fn drop(&mut self) {
+        if self.framing == Framing::Http {
+            let decoded_bytes = BUFFER_GROWTH_FACTOR * self.received_bytes;
+            (self.permit).shrink_to(decoded_bytes.saturating_sub(INCLUDED_BYTES));
+        }
+        if self.permit.unit_count() == 0 {
+            return;
+        }
         if let (Some(outcome), Ok(empty)) = (self.outcome.upgrade(), self.caller.reserve_bytes(0)) {
             (outcome.permit).get_or_init(|| std::mem::replace(&mut self.permit, empty));
         }

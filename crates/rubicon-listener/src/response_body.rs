@@ -19,6 +19,8 @@ use crate::{
 
 /// What a queued chunk occupies besides its data.
 const CHUNK_OVERHEAD_BYTES: usize = 512;
+/// The size up to which the request's fixed charge covers a response's first chunk.
+const INCLUDED_BYTES: usize = 1 << 10;
 
 /// Charges `data_bytes` of an unsent response to `large_answer` if they are large, and otherwise to `caller`.
 pub(crate) fn charge_response(
@@ -41,7 +43,7 @@ pub(crate) fn charge_response(
 
 struct ChargedBytes {
     bytes: Bytes,
-    _permit: Permit,
+    _permit: Arc<Permit>,
     /// The last chunk outlives its body.
     _large_answer: Option<Arc<LargeAnswer>>,
 }
@@ -57,15 +59,22 @@ pub(crate) struct ResponseBody {
     pub caller: Caller,
     pub large_answer: Option<Arc<LargeAnswer>>,
     /// The fixed charge of the request.
-    pub _permit: Permit,
+    pub permit: Arc<Permit>,
+    pub has_sent_chunk: bool,
 }
 
 impl ResponseBody {
-    fn charge_frame(&self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, axum::Error> {
+    fn charge_frame(&mut self, frame: Frame<Bytes>) -> Result<Frame<Bytes>, axum::Error> {
+        let Some(data_bytes) = frame.data_ref().map(Bytes::len) else {
+            return Ok(frame);
+        };
+        let is_first = !std::mem::replace(&mut self.has_sent_chunk, true);
         let large_answer = self.large_answer.as_deref().map(|answer| answer as _);
-        let data_bytes = frame.data_ref().map_or(0, Bytes::len);
-        let _permit =
-            charge_response(&self.caller, large_answer, data_bytes).map_err(axum::Error::new)?;
+        let _permit = match is_first && data_bytes <= INCLUDED_BYTES {
+            true => self.permit.clone(),
+            false => (charge_response(&self.caller, large_answer, data_bytes).map(Arc::new))
+                .map_err(axum::Error::new)?,
+        };
         Ok(frame.map_data(|bytes| {
             Bytes::from_owner(ChargedBytes {
                 bytes,

@@ -5,13 +5,9 @@
 //! the largest, then the least recently active. So whoever came first cannot lock others out.
 //! A large request takes from smaller connections only if it finds none of its own size.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeSet, HashMap},
-    sync::Arc,
-    time::Duration,
-};
+use std::{cmp::Reverse, collections::BTreeSet, sync::Arc, time::Duration};
 
+use foldhash::{HashMap, fast::RandomState};
 use indexmap::IndexMap;
 
 use crate::caller::{ClientId, Connection};
@@ -64,14 +60,15 @@ struct Holding {
 #[derive(Default)]
 struct Client {
     unit_count: usize,
-    holdings: IndexMap<u32, Holding>,
+    holdings: IndexMap<u32, Holding, RandomState>,
 }
 
 pub(crate) struct Shares {
     capacity: Capacity,
     unit_count: usize,
     clients: HashMap<ClientId, Client>,
-    clients_by_size: BTreeSet<(usize, ClientId)>,
+    /// Only an eviction needs it, so it exists from one until half of the capacity is free.
+    clients_by_size: Option<BTreeSet<(usize, ClientId)>>,
     sample_start: usize,
     /// The connections closed since this was last reset.
     pub eviction_count: u64,
@@ -82,8 +79,8 @@ impl Shares {
         Self {
             capacity,
             unit_count: 0,
-            clients: HashMap::new(),
-            clients_by_size: BTreeSet::new(),
+            clients: HashMap::default(),
+            clients_by_size: None,
             sample_start: 0,
             eviction_count: 0,
         }
@@ -100,34 +97,45 @@ impl Shares {
         unit_count: usize,
         priority: Priority,
     ) -> bool {
-        if connection.closed.is_cancelled()
-            || self.count_connection_units(connection) + unit_count > self.capacity.per_connection
-        {
+        let new_count = self.count_connection_units(connection) + unit_count;
+        if new_count > self.capacity.per_connection || connection.closed.is_cancelled() {
             return false;
         }
         while let Some(client) = self.select_evicted_client(connection.client, unit_count) {
             self.sample_start = self.sample_start.wrapping_add(MIN_SAMPLE_COUNT);
             let can_evict =
                 |victim: &&Holding| self.can_evict(victim, connection, unit_count, priority);
-            let size_class =
-                self.get_size_class(self.count_connection_units(connection) + unit_count);
-            let victim = (self.select_victim(client, connection, size_class, MIN_SAMPLE_COUNT))
-                .filter(|victim| self.get_size_class(victim.unit_count) >= size_class)
-                .filter(|victim| !victim.connection.is_busy() && can_evict(victim))
-                .or_else(|| self.select_victim(client, connection, size_class, MAX_SAMPLE_COUNT))
-                .filter(can_evict);
+            let size_class = self.get_size_class(new_count);
+            let victim =
+                (self.select_victim(client, Some(connection), size_class, MIN_SAMPLE_COUNT))
+                    .filter(|victim| self.get_size_class(victim.unit_count) >= size_class)
+                    .filter(|victim| !victim.connection.is_busy() && can_evict(victim))
+                    .or_else(|| {
+                        self.select_victim(client, Some(connection), size_class, MAX_SAMPLE_COUNT)
+                    })
+                    .filter(can_evict);
             let Some(victim) = victim.map(|victim| victim.connection.clone()) else {
                 return false;
             };
-            victim.closed.cancel();
-            self.release_units(&victim, usize::MAX);
-            self.eviction_count += 1;
+            self.close_connection(&victim);
         }
-        self.set_units(
-            connection,
-            self.count_connection_units(connection) + unit_count,
-        );
+        self.set_units(connection, new_count);
         true
+    }
+
+    /// Closes the connection with the weakest claim among those of the client that holds the most.
+    pub fn evict_connection(&mut self) {
+        let client = (self.clients.iter()).max_by_key(|(_, client)| client.unit_count);
+        let victim = client.and_then(|(id, _)| self.select_victim(*id, None, 0, MAX_SAMPLE_COUNT));
+        if let Some(victim) = victim.map(|victim| victim.connection.clone()) {
+            self.close_connection(&victim);
+        }
+    }
+
+    fn close_connection(&mut self, victim: &Arc<Connection>) {
+        victim.closed.cancel();
+        self.release_units(victim, usize::MAX);
+        self.eviction_count += 1;
     }
 
     /// Returns up to `unit_count` units. An evicted connection has none left.
@@ -149,13 +157,18 @@ impl Shares {
             }
         };
         let previous_count = previous.map_or(0, |holding| holding.unit_count);
-        (self.clients_by_size).remove(&(client.unit_count, connection.client));
+        let previous_entry = (client.unit_count, connection.client);
         client.unit_count = client.unit_count + unit_count - previous_count;
         self.unit_count = self.unit_count + unit_count - previous_count;
+        if self.unit_count <= self.capacity.total / 2 {
+            self.clients_by_size = None;
+        }
+        if let Some(sizes) = &mut self.clients_by_size {
+            sizes.remove(&previous_entry);
+            sizes.extend((client.unit_count > 0).then_some((client.unit_count, connection.client)));
+        }
         if client.unit_count == 0 {
             self.clients.remove(&connection.client);
-        } else {
-            (self.clients_by_size).insert((client.unit_count, connection.client));
         }
     }
 
@@ -176,14 +189,26 @@ impl Shares {
     }
 
     /// The client that must give up units before `requester` gets `unit_count`, if they do not fit.
-    fn select_evicted_client(&self, requester: ClientId, unit_count: usize) -> Option<ClientId> {
+    fn select_evicted_client(
+        &mut self,
+        requester: ClientId,
+        unit_count: usize,
+    ) -> Option<ClientId> {
         let held_count = self.count_client_units(requester);
         if held_count + unit_count > self.capacity.per_client {
             return Some(requester);
         }
-        let larger = (self.clients_by_size.last()).filter(|(count, _)| *count > held_count);
-        (self.unit_count + unit_count > self.capacity.total)
-            .then(|| larger.map_or(requester, |(_, client)| *client))
+        if self.unit_count + unit_count <= self.capacity.total {
+            return None;
+        }
+        let sizes = self.clients_by_size.get_or_insert_with(|| {
+            let clients = self.clients.iter();
+            clients
+                .map(|(id, client)| (client.unit_count, *id))
+                .collect()
+        });
+        let larger = sizes.last().filter(|(count, _)| *count > held_count);
+        Some(larger.map_or(requester, |(_, client)| *client))
     }
 
     /// The weakest claim in a sample of the connections of `client`, other than `requester`.
@@ -191,14 +216,14 @@ impl Shares {
     fn select_victim(
         &self,
         client: ClientId,
-        requester: &Connection,
+        requester: Option<&Connection>,
         size_class: usize,
         sample_count: usize,
     ) -> Option<&Holding> {
         let holdings = &self.clients.get(&client)?.holdings;
         (0..holdings.len().min(sample_count))
             .map(|offset| &holdings[(self.sample_start % holdings.len() + offset) % holdings.len()])
-            .filter(|holding| holding.connection.number != requester.number)
+            .filter(|holding| Some(holding.connection.number) != requester.map(|own| own.number))
             .min_by_key(|holding| {
                 (
                     self.get_size_class(holding.unit_count) < size_class,
@@ -307,6 +332,14 @@ mod tests {
         assert_eq!(list_closed(&holders), [0]);
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn exhausted_files_close_the_longest_idle_connection() {
+        let (mut shares, holders) = create_full_shares().await;
+        let _work = begin_work(&holders[0]);
+        shares.evict_connection();
+        assert_eq!((list_closed(&holders), shares.unit_count()), (vec![1], 3));
+    }
+
     #[test]
     fn idle_connection_is_found_among_many_busy_ones() {
         let mut shares = Shares::new(Capacity::from_total(MAX_SAMPLE_COUNT));
@@ -329,7 +362,7 @@ mod tests {
         assert!(shares.acquire_units(&connections[0], 1, Priority::Subscription));
         assert_eq!(list_closed(&connections), [1]);
         shares.release_units(&connections[0], 2);
-        assert!(shares.clients.is_empty() && shares.clients_by_size.is_empty());
+        assert!(shares.clients.is_empty() && shares.clients_by_size.is_none());
     }
 
     #[test]

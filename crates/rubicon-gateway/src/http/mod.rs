@@ -23,6 +23,7 @@ use utoipa::OpenApi;
 pub(crate) use self::error::ApiError;
 use crate::Gateway;
 
+pub(crate) const SUBMIT_PATH: &str = "/v1/payments";
 /// Room for the largest payment with generous white space.
 const MAX_BODY_BYTES: usize = 128 << 10;
 /// Without it, nginx holds the items of a stream back until its buffer is full.
@@ -86,7 +87,7 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         .route("/openapi.json", get(async || Json(Document::openapi())))
         .route("/health", get("ok\n"))
         .route("/ready", get(chain::check_readiness))
-        .route("/v1/payments", post(payments::submit_payment))
+        .route(SUBMIT_PATH, post(payments::submit_payment))
         .route("/v1/payments/{id}", get(payments::get_status))
         .route("/v1/payments/{id}/trace", get(payments::get_trace))
         .route("/v1/payments/{id}/receipt", get(payments::get_receipt))

@@ -168,7 +168,7 @@ pub(super) async fn get_status(
 ) -> Result<Json<StatusJson>, ApiError> {
     let client = &gateway.0.client;
     let decode_payment = |bytes| SignedPayment::decode(client.chain_id(), bytes).ok();
-    let submitted_bytes = gateway.0.unexecuted.lock().get_payment(&id);
+    let submitted_bytes = gateway.0.unexecuted.lock_stripe(&id).get_payment(&id);
     let submitted = submitted_bytes.and_then(decode_payment);
     let locator = match &submitted {
         Some(payment) => PaymentLocator::from_payment(payment),
@@ -177,7 +177,7 @@ pub(super) async fn get_status(
     let result = client.get_status_with_evidence(&locator).await?;
     let payment = submitted
         .or_else(|| decode_payment(decode::<Evidence>(&result.evidence).ok()?.payment.into()));
-    let refusal = gateway.0.unexecuted.lock().get_refusal(&id);
+    let refusal = gateway.0.unexecuted.lock_stripe(&id).get_refusal(&id);
     Ok(Json(StatusJson {
         last_refusal: (refusal.filter(|_| result.status() == PaymentStatus::Unknown))
             .map(|reason| reason.to_name()),
