@@ -518,8 +518,11 @@ pub(crate) fn size_thread_pools(config: &mut NodeConfig, core_count: usize, sibl
         RoleKind::Collator => (core_count / sibling_count).clamp(1, 2),
         _ => 1,
     };
-    config.worker_thread_count =
-        NonZeroUsize::new((compute_thread_count / 2).clamp(min_worker_count, 4));
+    config.worker_thread_count = NonZeroUsize::new(match config.role {
+        // All of a gateway's work is async, and a tick's results are due at once.
+        RoleKind::Gateway => compute_thread_count.min(16),
+        _ => (compute_thread_count / 2).clamp(min_worker_count, 4),
+    });
 }
 
 #[cfg(test)]
