@@ -54,6 +54,23 @@ impl<A: Application> Admission<A> {
             .await
     }
 
+    /// Proves those of `addresses` that exist in the newest final state.
+    pub(crate) async fn prove_existing_accounts(
+        &self,
+        addresses: BTreeSet<Address>,
+    ) -> Result<AccountEvidence, EvidenceError> {
+        let read_accounts = |state: &ShardState<A::Executor>, master_height| {
+            let accounts = (addresses.into_iter())
+                .filter_map(|address| Some((address, prove_presence(state, &address)?)))
+                .collect();
+            (accounts, state.final_header().clone(), master_height)
+        };
+        let read = self.context.shard.read_state(read_accounts).await;
+        let (accounts, header, master_height) = read.ok_or_else(|| self.describe_lag())?;
+        self.add_header_proof(accounts, &header, master_height)
+            .await
+    }
+
     /// Builds a long absence proof, and releases the state's lock between its steps.
     async fn prove_in_steps(&self, address: Address) -> Result<AccountEvidence, EvidenceError> {
         let (runtime, shard) = (&self.context.runtime, &self.context.shard);
@@ -99,17 +116,22 @@ impl<A: Application> Admission<A> {
     }
 }
 
+fn prove_presence<E: Executor>(state: &ShardState<E>, address: &Address) -> Option<AccountEntry> {
+    let mut bytes = Vec::new();
+    state.get_final_account(address)?.write_to(&mut bytes);
+    Some(AccountEntry::Present(
+        bytes,
+        state.prove_final_account(address)?,
+    ))
+}
+
 /// Returns `None` for an absent account whose bucket has over [`STEP_ADDRESS_COUNT`] addresses.
 fn prove_in_one_step<E: Executor>(
     state: &ShardState<E>,
     address: &Address,
 ) -> Option<AccountEntry> {
-    if let Some((account, proof)) =
-        (state.get_final_account(address)).zip(state.prove_final_account(address))
-    {
-        let mut bytes = Vec::new();
-        account.write_to(&mut bytes);
-        return Some(AccountEntry::Present(bytes, proof));
+    if let Some(entry) = prove_presence(state, address) {
+        return Some(entry);
     }
     let mut proof = state.start_absence_proof(address);
     let is_complete = state.extend_absence_proof(&mut proof, STEP_ADDRESS_COUNT);

@@ -139,6 +139,15 @@ impl<A: Application> Admission<A> {
         address: Address,
         reader_height: Option<u64>,
     ) -> Result<AccountEvidence, EvidenceError> {
+        self.wait_until_current(reader_height).await?;
+        self.prove_account(address).await
+    }
+
+    /// Waits for the state that [`prove_current_account`](Self::prove_current_account) describes.
+    pub(crate) async fn wait_until_current(
+        &self,
+        reader_height: Option<u64>,
+    ) -> Result<(), EvidenceError> {
         let master = &self.context.master;
         let read_master = async {
             match reader_height.is_some() && master.has_recent_head() {
@@ -147,8 +156,7 @@ impl<A: Application> Admission<A> {
             }
         };
         self.wait_for_replica(read_master, reader_height.unwrap_or(0))
-            .await?;
-        self.prove_account(address).await
+            .await
     }
 
     /// Proves which of `credits`, whose recipients must be in this shard, bounced.

@@ -12,6 +12,8 @@ use crate::proto::{FinalHeader, GetAccountResponse, GetSettlementRequest};
 
 /// The most recipients in a [`GetSettlementRequest`].
 pub const MAX_SETTLEMENT_RECIPIENTS: usize = 4096;
+/// The most addresses in a [`GetAccountsRequest`](crate::proto::GetAccountsRequest).
+pub const MAX_BATCH_ACCOUNTS: usize = 64;
 
 /// What the senders' shards decided about some payments.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

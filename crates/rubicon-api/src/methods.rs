@@ -39,6 +39,7 @@ pub const METHOD_LIMITS: &[MethodLimits] = &[
     // An empty committee has a sixth of its decoded size.
     MethodLimits::for_call("SubmitConfigChange", 1 << 20, 8),
     MethodLimits::for_call("GetAccount", QUERY_BYTES, FLAT_FACTOR),
+    MethodLimits::for_call("GetAccounts", QUERY_BYTES, LIST_FACTOR / 2),
     MethodLimits::for_call("GetChainInfo", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetEpochStarts", QUERY_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetStallReasons", QUERY_BYTES, FLAT_FACTOR),

@@ -6,14 +6,13 @@ use std::{
 };
 
 use bytes::Bytes;
-use rubicon_ledger::Account;
 use rubicon_master::{FinalMasterBlock, MasterState};
-use rubicon_types::{AccountState, Address, TICK_MS, decode};
+use rubicon_types::{AccountState, Address, ShardId, TICK_MS, decode};
 
 use crate::{
     Client, ClientError, Code,
     age::{check_age, is_recent},
-    evidence::{AccountEvidence, MasterPosition, ProvedAccount},
+    evidence::{AccountEvidence, ClaimedBlock, MasterPosition, ProvedAccount},
     get_unix_time_ms,
     hedging::{EVIDENCE_TIMEOUT, call_for_evidence, repeat_attempts},
     proto::{GetAccountRequest, GetAccountResponse, GetMasterBlockRequest, GetMasterBlockResponse},
@@ -21,14 +20,15 @@ use crate::{
 };
 
 /// Of the response, only `proof`, `header` and the encoding of an existing account are verified.
-type AccountAnswer<T> = (ProvedAccount<T>, GetAccountResponse);
+pub(crate) type AccountAnswer<T> = (ProvedAccount<T>, GetAccountResponse);
 
 impl Client {
     /// Reads an account, or its absence, with a verified proof. The state is at least as new as
     /// every master block that this client has verified, so it reflects every returned result.
     /// It is at most 30 s old; see [`allow_stale`](Self::allow_stale).
     pub async fn get_account(&self, address: &Address) -> Result<GetAccountResponse, ClientError> {
-        let (proved, response) = self.fetch_account::<Account>(address).await?;
+        let (proved, response) =
+            (self.read_in_batch(address, || self.fetch_account(address))).await?;
         let account = proved.account.as_ref();
         Ok(GetAccountResponse {
             exists: account.is_some(),
@@ -126,15 +126,12 @@ impl Client {
         known_state: Option<&MasterState>,
     ) -> Result<AccountAnswer<T>, ClientError> {
         let shard = address.shard(self.shard_count());
-        let min_height = known_state.map_or(0, |state| state.shards[shard.index()].header.height);
-        let is_following = (self.routing().get_time_sample())
-            .is_some_and(|sample| sample.get_age() <= Duration::from_millis(TICK_MS));
         let request = GetAccountRequest {
             address: Bytes::copy_from_slice(&address.0),
             include_proof: true,
             // This client judges the age by its own clock.
             allow_stale: true,
-            reader_height: (self.is_direct() && is_following).then_some(min_height),
+            reader_height: known_state.and_then(|state| self.get_reader_height(state, shard)),
         };
         let mut response = stub.get_account(request).await?.into_inner();
         let evidence = AccountEvidence::from_response(address, &response).map_err(|error| {
@@ -147,26 +144,18 @@ impl Client {
             .verify_with(|verifier| verifier.verify_accounts(&evidence))
             .await?
             .remove(0);
-        if proved.block.height < min_height {
-            let message = format!(
-                "the server's state is at height {}; expected at least {min_height}",
-                proved.block.height
-            );
-            return Err(ClientError::new(Code::Unavailable, message));
-        }
-        // An old epoch's keys can sign a block of any height, so a later epoch's state must name it.
-        if let Some((block, state)) = evidence.block.as_ref().zip(known_state)
-            && block.inclusion.summary.epoch < state.config.epoch
-            && block.header != state.shards[block.header.shard.index()].header
-        {
-            let message = format!(
-                "the server's state is from before epoch {}",
-                state.config.epoch
-            );
-            return Err(ClientError::new(Code::Unavailable, message));
+        if let Some(state) = known_state {
+            check_account_block(&evidence, &proved.block, state)?;
         }
         response.header = evidence.block.as_ref().map(Into::into);
         Ok((proved, response))
+    }
+
+    /// The height of `shard` in `state`, if this client follows the master chain closely enough to name it.
+    pub(crate) fn get_reader_height(&self, state: &MasterState, shard: ShardId) -> Option<u64> {
+        let is_following = (self.routing().get_time_sample())
+            .is_some_and(|sample| sample.get_age() <= Duration::from_millis(TICK_MS));
+        (self.is_direct() && is_following).then_some(state.shards[shard.index()].header.height)
     }
 
     /// Fetches and verifies the final master block at `height`, or the newest. It is `OUT_OF_RANGE`
@@ -219,4 +208,32 @@ impl Client {
             block,
         })
     }
+}
+
+/// Fails unless `block`, which `evidence` proves, is at least as new as its shard's block in `state`.
+pub(crate) fn check_account_block(
+    evidence: &AccountEvidence,
+    block: &ClaimedBlock,
+    state: &MasterState,
+) -> Result<(), ClientError> {
+    let known_header = &state.shards[usize::from(block.shard)].header;
+    if block.height < known_header.height {
+        let message = format!(
+            "the server's state is at height {}; expected at least {}",
+            block.height, known_header.height
+        );
+        return Err(ClientError::new(Code::Unavailable, message));
+    }
+    // An old epoch's keys can sign a block of any height, so a later epoch's state must name it.
+    if let Some(proved) = &evidence.block
+        && proved.inclusion.summary.epoch < state.config.epoch
+        && proved.header != *known_header
+    {
+        let message = format!(
+            "the server's state is from before epoch {}",
+            state.config.epoch
+        );
+        return Err(ClientError::new(Code::Unavailable, message));
+    }
+    Ok(())
 }

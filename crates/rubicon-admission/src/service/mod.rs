@@ -262,6 +262,15 @@ impl<A: Application> Rubicon for CollatorService<A> {
             .map(Response::new)
     }
 
+    async fn get_accounts(
+        &self,
+        request: Request<proto::GetAccountsRequest>,
+    ) -> Reply<proto::GetAccountsResponse> {
+        self.read_accounts(request.into_inner())
+            .await
+            .map(Response::new)
+    }
+
     async fn get_chain_info(
         &self,
         _: Request<proto::GetChainInfoRequest>,

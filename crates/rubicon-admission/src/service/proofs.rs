@@ -1,8 +1,11 @@
 //! Reads of accounts, settlement and master blocks, with the proofs that a client checks.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use rubicon_api::{evidence::AccountEntry, proto};
+use rubicon_api::{
+    evidence::{AccountEntry, MAX_BATCH_ACCOUNTS},
+    proto,
+};
 use rubicon_engine::{AccountOf, Application};
 use rubicon_listener::Caller;
 use rubicon_master::FinalMasterBlock;
@@ -80,6 +83,36 @@ impl<A: Application> CollatorService<A> {
             response.header = evidence.block.as_ref().map(Into::into);
         }
         Ok(response)
+    }
+
+    pub(super) async fn read_accounts(
+        &self,
+        request: proto::GetAccountsRequest,
+    ) -> Result<proto::GetAccountsResponse, Status> {
+        let _permit = self.reads.acquire_permit()?;
+        let addresses: BTreeSet<_> = (request.addresses.iter())
+            .map(|bytes| parse_hash_field("address", bytes).map(Address))
+            .collect::<Result<_, _>>()?;
+        let shards = BTreeSet::from_iter(
+            addresses
+                .iter()
+                .map(|address| self.get_shard_number(address)),
+        );
+        let (Some(&shard), 1, ..=MAX_BATCH_ACCOUNTS) =
+            (shards.first(), shards.len(), addresses.len())
+        else {
+            return Err(Status::invalid_argument(format!(
+                "addresses has {} accounts of {} shards; expected 1 to {MAX_BATCH_ACCOUNTS} of one shard",
+                addresses.len(),
+                shards.len()
+            )));
+        };
+        let admission = self.find_synced_shard(shard)?;
+        admission.wait_until_current(request.reader_height).await?;
+        let evidence = admission.prove_existing_accounts(addresses).await?;
+        Ok(proto::GetAccountsResponse {
+            evidence: encode(&evidence).into(),
+        })
     }
 
     pub(super) async fn read_settlement(

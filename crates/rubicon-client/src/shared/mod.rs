@@ -1,5 +1,6 @@
 //! The tasks that all single calls of a client share, so that each call costs as much as a batched one.
 
+mod accounts;
 mod settlements;
 mod stream_shares;
 mod submissions;
@@ -8,7 +9,9 @@ mod work_queue;
 use std::sync::Arc;
 
 pub(crate) use self::submissions::{Progress, Waiter};
-use self::{settlements::Debit, submissions::QueuedPayment, work_queue::WorkQueue};
+use self::{
+    accounts::AccountReads, settlements::Debit, submissions::QueuedPayment, work_queue::WorkQueue,
+};
 
 /// The inputs of a client's shared tasks.
 #[derive(Debug)]
@@ -16,6 +19,8 @@ pub(crate) struct SharedQueues {
     /// By shard, so that a stalled shard cannot use up the others' capacity.
     payments: Vec<Arc<WorkQueue<QueuedPayment>>>,
     debits: Arc<WorkQueue<Debit>>,
+    /// By shard.
+    accounts: Vec<AccountReads>,
 }
 
 impl SharedQueues {
@@ -23,6 +28,7 @@ impl SharedQueues {
         Self {
             payments: (0..shard_count).map(|_| Arc::default()).collect(),
             debits: Arc::default(),
+            accounts: (0..shard_count).map(|_| AccountReads::default()).collect(),
         }
     }
 }

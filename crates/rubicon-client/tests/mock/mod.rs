@@ -14,10 +14,10 @@ use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_client::proto::{
     ChainInfo, ExportBlocksRequest, ExportedBlock, GetAccountRequest, GetAccountResponse,
-    GetChainInfoRequest, GetMasterBlockRequest, GetMasterBlockResponse, GetSettlementRequest,
-    GetSettlementResponse, GetStatementRequest, GetStatusRequest, MasterSummary, PaymentResult,
-    PaymentStatus, Reason, StatementPage, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
-    WatchAccountRequest, WatchRoutingRequest,
+    GetAccountsRequest, GetAccountsResponse, GetChainInfoRequest, GetMasterBlockRequest,
+    GetMasterBlockResponse, GetSettlementRequest, GetSettlementResponse, GetStatementRequest,
+    GetStatusRequest, MasterSummary, PaymentResult, PaymentStatus, Reason, StatementPage,
+    SubmitPaymentRequest, SubmitRequest, SubmitResponse, WatchAccountRequest, WatchRoutingRequest,
     rubicon_server::{Rubicon, RubiconServer},
 };
 use rubicon_ledger::{Action, PaymentContent, SignedPayment};
@@ -157,6 +157,7 @@ pub struct Collator {
     pub master_blocks: Calls<GetMasterBlockRequest, GetMasterBlockResponse>,
     pub exports: Calls<ExportBlocksRequest, ExportedBlock>,
     pub accounts: Calls<GetAccountRequest, GetAccountResponse>,
+    pub account_batches: Calls<GetAccountsRequest, GetAccountsResponse>,
     pub statements: Calls<GetStatementRequest, StatementPage>,
     pub subscriptions: Calls<WatchAccountRequest, StatementPage>,
     pub settlements: Calls<GetSettlementRequest, GetSettlementResponse>,
@@ -252,6 +253,13 @@ impl Rubicon for Collator {
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         self.accounts.wait_for_response(request).await
+    }
+
+    async fn get_accounts(
+        &self,
+        request: Request<GetAccountsRequest>,
+    ) -> Reply<GetAccountsResponse> {
+        self.account_batches.wait_for_response(request).await
     }
 
     async fn get_settlement(
@@ -364,6 +372,7 @@ pub fn start_collators() -> (ChainInfo, [Arc<Collator>; 2]) {
             master_blocks: Calls::new(),
             exports: Calls::new(),
             accounts: Calls::new(),
+            account_batches: Calls::new(),
             statements: Calls::new(),
             subscriptions: Calls::new(),
             settlements: Calls::new(),

@@ -1,5 +1,6 @@
 //! The gateway's own behaviour, in front of mock collators.
 
+mod account_batches;
 mod byzantine;
 mod exports;
 mod forks;

@@ -14,10 +14,10 @@ use prost::{
 };
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use rubicon_client::proto::{
-    ChainInfo, GetAccountRequest, GetAccountResponse, GetChainInfoRequest, GetEpochStartsRequest,
-    GetEpochStartsResponse, GetSettlementRequest, GetSettlementResponse, GetStatusRequest,
-    MasterSummary, PaymentResult, SubmitPaymentRequest, SubmitRequest, SubmitResponse,
-    WatchRoutingRequest,
+    ChainInfo, GetAccountRequest, GetAccountResponse, GetAccountsRequest, GetAccountsResponse,
+    GetChainInfoRequest, GetEpochStartsRequest, GetEpochStartsResponse, GetSettlementRequest,
+    GetSettlementResponse, GetStatusRequest, MasterSummary, PaymentResult, SubmitPaymentRequest,
+    SubmitRequest, SubmitResponse, WatchRoutingRequest,
     rubicon_client::RubiconClient,
     rubicon_server::{Rubicon, RubiconServer},
 };
@@ -222,6 +222,7 @@ implement_proxy! {
     get_status(GetStatusRequest) -> PaymentResult;
     get_settlement(GetSettlementRequest) -> GetSettlementResponse;
     get_account(GetAccountRequest) -> GetAccountResponse;
+    get_accounts(GetAccountsRequest) -> GetAccountsResponse;
     get_chain_info(GetChainInfoRequest) -> ChainInfo;
     get_epoch_starts(GetEpochStartsRequest) -> GetEpochStartsResponse;
 }
