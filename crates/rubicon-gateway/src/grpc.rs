@@ -23,13 +23,17 @@ pub(crate) const SUBMIT_PAYMENT_PATH: &str = "/rubicon.v1.Rubicon/SubmitPayment"
 
 type Reply<T> = Result<Response<T>, Status>;
 
+pub(crate) fn create_service(gateway: Gateway) -> RubiconServer<Gateway> {
+    RubiconServer::new(gateway).max_decoding_message_size(proto::MAX_REQUEST_BYTES)
+}
+
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let configure_reflection = || {
         tonic_reflection::server::Builder::configure()
             .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
     };
     let expectation = "the descriptors were generated at build time";
-    Routes::new(RubiconServer::new(gateway).max_decoding_message_size(proto::MAX_REQUEST_BYTES))
+    Routes::new(create_service(gateway))
         .add_service(configure_reflection().build_v1().expect(expectation))
         .add_service(configure_reflection().build_v1alpha().expect(expectation))
         .prepare()

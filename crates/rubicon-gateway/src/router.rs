@@ -1,23 +1,87 @@
 //! Passes each request to the gRPC or the HTTP service.
 
-use axum::{Router, extract::Request, response::IntoResponse};
+use std::{convert::Infallible, sync::Arc};
+
+use axum::{
+    Router,
+    body::Body,
+    extract::Request,
+    http::{Method, header::ORIGIN},
+    response::{IntoResponse, Response},
+};
+use futures::{FutureExt, future::BoxFuture};
+use metrics::Counter;
 use rubicon_listener::is_grpc_request;
-use tower::ServiceExt;
+use tower::{ServiceExt, service_fn};
 
 use crate::{Gateway, grpc, http};
 
+struct Services {
+    gateway: Gateway,
+    grpc_router: Router,
+    http_router: Router,
+    grpc_requests: Counter,
+    http_requests: Counter,
+}
+
 pub(crate) fn create_router(gateway: Gateway) -> Router {
-    let grpc_router = grpc::create_router(gateway.clone());
-    let http_router = http::create_router(gateway.clone());
-    Router::new().fallback(move |request: Request| async move {
+    let create_counter =
+        |protocol| metrics::counter!("rubicon_gateway_requests_total", "protocol" => protocol);
+    let services = Arc::new(Services {
+        grpc_router: grpc::create_router(gateway.clone()),
+        http_router: http::create_router(gateway.clone()),
+        gateway,
+        grpc_requests: create_counter("grpc"),
+        http_requests: create_counter("http"),
+    });
+    Router::new().fallback_service(service_fn(move |request| services.handle_request(request)))
+}
+
+impl Services {
+    /// Needs the request's caller to be the current one.
+    fn handle_request(
+        &self,
+        request: Request,
+    ) -> impl Future<Output = Result<Response, Infallible>> + use<> {
         let is_grpc = is_grpc_request(request.headers());
-        let protocol = if is_grpc { "grpc" } else { "http" };
-        metrics::counter!("rubicon_gateway_requests_total", "protocol" => protocol).increment(1);
-        match (gateway.0.limits.admit_request(), is_grpc) {
-            (Ok(_permit), true) => grpc_router.oneshot(request).await,
-            (Ok(_permit), false) => http_router.oneshot(request).await,
-            (Err(refusal), true) => Ok(refusal.into_http()),
-            (Err(refusal), false) => Ok(http::ApiError::from(refusal).into_response()),
+        match is_grpc {
+            true => self.grpc_requests.increment(1),
+            false => self.http_requests.increment(1),
         }
-    })
+        let admission = (self.gateway.0.limits.admit_request())
+            .map(|permit| (permit, self.route_request(request, is_grpc)));
+        async move {
+            match admission {
+                Ok((_permit, response)) => response.await,
+                Err(refusal) if is_grpc => Ok(refusal.into_http()),
+                Err(refusal) => Ok(http::ApiError::from(refusal).into_response()),
+            }
+        }
+    }
+
+    /// A single payment skips the routers and their layers, whose futures it would keep while it waits.
+    fn route_request(
+        &self,
+        request: Request,
+        is_grpc: bool,
+    ) -> BoxFuture<'static, Result<Response, Infallible>> {
+        let is_plain_post =
+            request.method() == Method::POST && !request.headers().contains_key(ORIGIN);
+        match (is_grpc, request.uri().path()) {
+            (true, grpc::SUBMIT_PAYMENT_PATH) => {
+                let mut service = grpc::create_service(self.gateway.clone());
+                let response = tower::Service::call(&mut service, request);
+                response
+                    .map(|result| result.map(|response| response.map(Body::new)))
+                    .boxed()
+            }
+            (false, http::SUBMIT_PATH) if is_plain_post => {
+                http::handle_submission(self.gateway.clone(), request)
+                    .map(Ok)
+                    .boxed()
+            }
+            (true, _) => self.grpc_router.clone().oneshot(request).boxed(),
+            (false, _) => self.http_router.clone().oneshot(request).boxed(),
+        }
+    }
 }

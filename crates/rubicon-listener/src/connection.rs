@@ -14,6 +14,7 @@ use axum::{
     http::{HeaderMap, HeaderValue, Request, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
     rt::{TokioIo, TokioTimer},
@@ -156,13 +157,22 @@ impl ConnectionService {
         }
         let service = service_fn(|request| self.clone().handle_request(request));
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        // Polling these takes locks that all connections share, so it happens only when one wakes.
+        let mut ends = FuturesUnordered::from_iter([async {
+            tokio::select! {
+                () = self.wait_for_removal() => Err("its key has left the topology".into()),
+                () = self.connection.port.drained.cancelled() => Ok(()),
+            }
+        }]);
         let result = tokio::select! {
             result = connection.as_mut() => result,
-            () = self.wait_for_removal() => Err("its key has left the topology".into()),
-            () = self.connection.port.drained.cancelled() => {
-                connection.as_mut().graceful_shutdown();
-                connection.await
-            }
+            Some(end) = ends.next() => match end {
+                Ok(()) => {
+                    connection.as_mut().graceful_shutdown();
+                    connection.await
+                }
+                removal => removal,
+            },
         };
         result.map_err(io::Error::other)
     }

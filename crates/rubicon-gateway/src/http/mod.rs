@@ -9,11 +9,13 @@ mod statements;
 
 use axum::{
     Json, Router,
-    extract::{DefaultBodyLimit, FromRequestParts},
+    extract::{DefaultBodyLimit, FromRequestParts, Request},
+    handler::Handler,
     http::{
         Method,
         header::{CONTENT_TYPE, RETRY_AFTER},
     },
+    response::Response,
     routing::{get, post},
 };
 use rubicon_client::{ClientError, Code};
@@ -65,6 +67,15 @@ struct Path<T>(T);
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Query), rejection(ApiError))]
 struct Query<T>(T);
+
+/// Serves `POST /v1/payments` without CORS headers.
+pub(crate) fn handle_submission(
+    gateway: Gateway,
+    mut request: Request,
+) -> impl Future<Output = Response> {
+    DefaultBodyLimit::max(MAX_BODY_BYTES).apply(&mut request);
+    payments::submit_payment.call(request, gateway)
+}
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {
     let origins = gateway.0.config.allowed_origins.clone();
