@@ -19,6 +19,8 @@ use crate::{
 const ADDRESS: Address = Address([3; 32]);
 const SINGLE_BALANCE: u64 = 5;
 const BATCH_BALANCE: u64 = 7;
+/// Two different blocks at one height would be a fork.
+const BATCH_HEIGHT: u64 = LATER_MASTER_HEIGHT + 1;
 const READ_COUNT: usize = 50;
 
 fn prove_batch(address: &Address, height: u64) -> AccountEvidence {
@@ -66,13 +68,13 @@ async fn read_balances(evidence: AccountEvidence) -> Vec<u64> {
 
 #[tokio::test]
 async fn concurrent_reads_take_their_balance_from_a_proved_batch() {
-    let balances = read_balances(prove_batch(&ADDRESS, LATER_MASTER_HEIGHT)).await;
+    let balances = read_balances(prove_batch(&ADDRESS, BATCH_HEIGHT)).await;
     assert!(balances.contains(&BATCH_BALANCE), "{balances:?}");
 }
 
 #[tokio::test]
 async fn account_is_read_alone_after_an_altered_stale_or_unrelated_batch() {
-    let mut altered = prove_batch(&ADDRESS, LATER_MASTER_HEIGHT);
+    let mut altered = prove_batch(&ADDRESS, BATCH_HEIGHT);
     let AccountEntry::Present(encoding, _) = &mut altered.accounts[0].1 else {
         unreachable!("the account exists");
     };
@@ -80,7 +82,7 @@ async fn account_is_read_alone_after_an_altered_stale_or_unrelated_batch() {
     for evidence in [
         altered,
         prove_batch(&ADDRESS, LATER_MASTER_HEIGHT - 1),
-        prove_batch(&Address([4; 32]), LATER_MASTER_HEIGHT),
+        prove_batch(&Address([4; 32]), BATCH_HEIGHT),
     ] {
         assert_eq!(read_balances(evidence).await, [SINGLE_BALANCE; READ_COUNT]);
     }
