@@ -1,11 +1,11 @@
 #!/usr/bin/env bash
-# Runs wallets.toml against a default gateway that has 8 cores to itself. Needs Linux and 24 cores.
+# Runs workloads/wallets.toml against a default gateway that has 8 cores to itself. Needs Linux and 24 cores.
 #
-# Usage: wallets.sh RUBICON_EXECUTABLE BENCH_FLAGS...
+# Usage: bench-wallets.sh RUBICON_EXECUTABLE BENCH_FLAGS...
 set -euo pipefail
 
 rubicon=$1
-workload=$(dirname "$0")/wallets.toml
+workload=$(dirname "$0")/../workloads/wallets.toml
 directory=$(mktemp -d)
 trap 'kill $(jobs -p); wait; rm -rf "$directory"' EXIT
 
