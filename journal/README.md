@@ -41,6 +41,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Channel table](channel-table.md) | Limits for every peer message |
 | [Port limits](port-limits.md) | Memory and connections of the API ports |
 | [Proxies](proxies.md) | Body limits, shared addresses and library defaults behind a load balancer |
+| [SDKs](sdks.md) | Storing each payment before it is streamed, in Python and TypeScript |
 | [API limits](api-limits.md) | What one request can cost |
 
 ## Consensus and ownership

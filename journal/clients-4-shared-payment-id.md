@@ -9,7 +9,7 @@
 **Fix.** Every signing of the command line, including batches and `--prepare`, first claims its expiry for the sender with an exclusive file in the state
 directory. Python gives a prepared action a random reference by default, and one client never prepares the same expiry twice for an account.
 
-**Test.** `check_claimed_expiry_is_not_signed` in crates/rubicon/tests/payment_records.rs, and `test_equal_prepared_actions_have_different_ids` in clients/python/test_gateway_faults.py. Both failed before the fix.
+**Test.** `check_claimed_expiry_is_not_signed` in crates/rubicon/tests/payment_records.rs, and `test_equal_prepared_actions_have_different_ids` in clients/python/tests/test_gateway_faults.py. Both failed before the fix.
 
 **Cost.** One empty file and one directory sync per signing.
 

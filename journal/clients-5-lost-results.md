@@ -8,4 +8,4 @@
 
 **Fix.** `_BatchPayer` has a result for every pair from the start, and raises only before the first signing. An undecided result carries `signed_payment`, for a later resend.
 
-**Test.** `test_each_pair_has_a_result_after_the_gateway_stops`, `test_refused_connections_give_results` and `test_pairs_may_be_an_iterator` in clients/python/test_gateway_faults.py. All failed before the fix.
+**Test.** `test_each_pair_has_a_result_after_the_gateway_stops`, `test_refused_connections_give_results` and `test_pairs_may_be_an_iterator` in clients/python/tests/test_gateway_faults.py. All failed before the fix.

@@ -9,4 +9,4 @@
 **Fix.** One deadline covers the call, and each paid pair renews it. Resends go out together. The first attempt gave each resend its own due time; the test
 showed that the wait for the first response then delayed the others.
 
-**Test.** `test_resends_are_concurrent_and_only_superseded_pairs_are_signed_again` in clients/python/test_gateway_faults.py, which failed before the fix.
+**Test.** `test_resends_are_concurrent_and_only_superseded_pairs_are_signed_again` in clients/python/tests/test_gateway_faults.py, which failed before the fix.

@@ -9,4 +9,4 @@
 **Fix.** Both are under the deadline, and nothing is signed after it.
 
 **Test.** `queued_payments_end_unsigned_while_no_read_is_answered` in crates/rubicon-client/tests/failover/pay_timeout.rs, and
-`test_queued_calls_end_without_signing_while_the_gateway_is_paused` in clients/python/test_gateway_faults.py. Both failed before the fix.
+`test_queued_calls_end_without_signing_while_the_gateway_is_paused` in clients/python/tests/test_gateway_faults.py. Both failed before the fix.

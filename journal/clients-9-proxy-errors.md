@@ -8,4 +8,4 @@
 
 **Fix.** A submission's answer must be a payment's result, and a read's must have a success status or be such a result. A known debit also survives a failed resend.
 
-**Test.** `test_proxy_error_is_no_answer` and `test_debit_stays_known_after_a_failed_resend` in clients/python/test_gateway_faults.py. Both failed before the fix.
+**Test.** `test_proxy_error_is_no_answer` and `test_debit_stays_known_after_a_failed_resend` in clients/python/tests/test_gateway_faults.py. Both failed before the fix.

@@ -12,4 +12,4 @@
 
 **Cost.** Composed emoji in a reference show their joiners as escapes.
 
-**Tests.** `clients/python/test_explorer.py` covers each row. For the second, it checks only that a hidden tab sends no request; we did not repeat the run with five tabs.
+**Tests.** `clients/python/tests/test_explorer.py` covers each row. For the second, it checks only that a hidden tab sends no request; we did not repeat the run with five tabs.

@@ -8,6 +8,6 @@
 
 **Fix.** A result is `unknown`, with its signed body, from the moment of signing. Any exception that leaves `send_payments` or `send_action` carries the results as `payment_results`, and the ids in a note that the traceback prints.
 
-**Test.** `test_interruption_carries_the_sent_payments` in clients/python/test_gateway_faults.py, which failed before the fix.
+**Test.** `test_interruption_carries_the_sent_payments` in clients/python/tests/test_gateway_faults.py, which failed before the fix.
 
 **What remains.** A process that is killed keeps no record. `rubicon pay --batch` has a journal for that.

@@ -8,4 +8,4 @@
 
 **Fix.** The client reads it last. The endpoint stays as documented, because a client also needs the chain id of a stopped chain.
 
-**Test.** `test_fee_is_read_after_a_restarted_gateway_has_a_state` in clients/python/test_gateway_faults.py, which failed before the fix.
+**Test.** `test_fee_is_read_after_a_restarted_gateway_has_a_state` in clients/python/tests/test_gateway_faults.py, which failed before the fix.

@@ -8,4 +8,4 @@
 
 **Fix.** A partial event is an `ApiError`. A missing id is computed, and `reference_hex` is read.
 
-**Test.** `test_stream_that_ends_inside_an_event_raises_api_error`, `test_body_without_an_id_has_a_result_after_an_error` and `test_reference_that_is_no_text_can_be_cosigned` in clients/python/test_gateway_faults.py, which failed before the fix.
+**Test.** `test_stream_that_ends_inside_an_event_raises_api_error`, `test_body_without_an_id_has_a_result_after_an_error` and `test_reference_that_is_no_text_can_be_cosigned` in clients/python/tests/test_gateway_faults.py, which failed before the fix.

@@ -12,7 +12,7 @@ output_directory=$target_directory/dist
 rm -rf "${output_directory:?}/$name"
 mkdir -p "$output_directory/$name/clients/python"
 cp -R "$binary" README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs journal ops workloads "$output_directory/$name"
-cp clients/python/{pyproject.toml,rubicon_pay.py} "$output_directory/$name/clients/python"
+cp -R clients/python/{pyproject.toml,rubicon_pay} "$output_directory/$name/clients/python"
 cp -R crates/rubicon-api/proto "$output_directory/$name"
 cd "$output_directory"
 tar -czf "$name.tar.gz" "$name"

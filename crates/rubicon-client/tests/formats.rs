@@ -3,12 +3,15 @@
 use std::{fs, os::unix::fs::PermissionsExt};
 
 use rubicon_client::{json::PaymentJson, read_key_file, write_key_file};
+use rubicon_ledger::AccountSigner;
 use rubicon_types::{Hash, SecretKey};
 use serde::Deserialize;
 
 #[derive(Deserialize)]
 struct Vector {
     seed: Hash,
+    #[serde(default)]
+    other_seeds: Vec<Hash>,
     content: String,
     payment: PaymentJson,
 }
@@ -17,21 +20,24 @@ struct Vector {
 fn signing_matches_the_published_vectors() {
     let vectors: Vec<Vector> =
         serde_json::from_str(include_str!("../../../docs/signing-vectors.json")).unwrap();
-    assert_eq!(vectors.len(), 6);
+    assert_eq!(vectors.len(), 9);
     for Vector {
         seed,
+        other_seeds,
         content,
         payment: expected,
     } in vectors
     {
         let fields = expected.to_payment().unwrap().to_content();
-        let payment = fields
-            .sign(&expected.chain_id, &SecretKey::from_seed(&seed.0))
+        let seeds = [seed].into_iter().chain(other_seeds);
+        let keys = seeds.map(|seed| SecretKey::from_seed(&seed.0)).collect();
+        let payment = AccountSigner::new(fields.sender, keys)
+            .sign_content(&expected.chain_id, &fields)
             .unwrap();
         assert_eq!(PaymentJson::new(&expected.chain_id, &payment), expected);
         assert_eq!(
             hex::encode(payment.as_bytes()),
-            content + &hex::encode(expected.signature.unwrap().0)
+            content + &hex::encode(payment.signatures().concat())
         );
     }
 }

@@ -1,13 +1,10 @@
-"""A client of the Rubicon Pay HTTP API. `docs/api.md` specifies the signing format."""
+"""The client of the HTTP API: reads, and payments that are not stored."""
 
 import contextlib
 import functools
 import json
 import math
 import secrets
-import struct
-import subprocess
-import tempfile
 import threading
 import time
 import urllib.error
@@ -18,16 +15,16 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from pathlib import Path
-from typing import IO, Any, Self
+from typing import IO, cast
 
-from bech32m.codecs import Encoding, bech32_decode, bech32_encode, convertbits
-from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-JsonObject = dict[str, Any]
+from .actions import Action, JsonObject, normalize_action
+from .addresses import get_address, get_fee_pool
+from .errors import ApiError, HistoryDroppedError
+from .generated import openapi
+from .payment import Payment, compute_default_max_fee
 
-NAMESPACE = b"rubicon-payment-v1"
 REQUEST_TIMEOUT_S = 30
 # What a submission gets however near its deadline is. Settling takes over a second.
 MIN_REQUEST_TIMEOUT_S = 5
@@ -44,31 +41,9 @@ MAX_BATCH_STATE_AGE_S = 5
 PREPARED_LIFETIME_S = 3600
 # Far more than one client can prepare while the chain reports one time.
 MAX_PREPARED_EXPIRIES = 4096
-DEFAULT_MAX_FEE_FACTOR = 2
 # The test version of release 0.5.0, which has the rules of version 3.
 V3_TEST_VERSION = 1_000_000
-# Bech32m in Python costs more than the signature.
-ADDRESS_CACHE_SIZE = 1024
 NO_RESPONSE_MESSAGE = "no response has arrived"
-FIELD_PRIME = 2**255 - 19
-CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME)
-
-
-class ApiError(Exception):
-    """A request got no answer. A payment in it may still execute."""
-
-
-class HistoryDroppedError(Exception):
-    """A recovery has undone statement entries. It is no ApiError, because a retry cannot help.
-
-    Discard the entries whose `height` is above `resume_height`, and resume from `resume_cursor`.
-    """
-
-    def __init__(self, answer: JsonObject) -> None:
-        """Read the gateway's `history_dropped` error."""
-        super().__init__(answer["message"])
-        self.resume_height: int = answer["resume_height"]
-        self.resume_cursor: str = answer["resume_cursor"]
 
 
 def _check_answer(url: str, answer: object, *, is_success: bool = True) -> JsonObject:
@@ -147,276 +122,6 @@ def _get_request_timeout_s(deadline: float, min_timeout_s: float = POLL_TIMEOUT_
     return max(min(deadline - time.monotonic(), REQUEST_TIMEOUT_S), min_timeout_s)
 
 
-class ProofError(Exception):
-    """A receipt does not prove its claim on the given chain."""
-
-
-def verify_receipt(
-    receipt: JsonObject, genesis_path: Path, executable: str = "rubicon"
-) -> JsonObject:
-    """Check `receipt` offline with `rubicon verify`, and return its claim, or raise ProofError.
-
-    A valid receipt can prove a failure or a bounce, so check the claim's `status` and `payment`.
-    """
-    with tempfile.TemporaryDirectory() as directory:
-        receipt_path = Path(directory) / "receipt.json"
-        receipt_path.write_text(json.dumps(receipt))
-        command = [executable, "verify", str(receipt_path), f"--genesis={genesis_path}", "--json"]
-        process = subprocess.run(command, capture_output=True, encoding="utf-8", check=False)
-    if process.returncode != 0:
-        raise ProofError(process.stderr.strip())
-    claim: JsonObject = json.loads(process.stdout)["claim"]
-    return claim
-
-
-@functools.lru_cache(ADDRESS_CACHE_SIZE)
-def encode_address(public_key: bytes) -> str:
-    """Return the text form of a 32-byte public key."""
-    return str(bech32_encode("rub", bytes(convertbits(public_key, 8, 5)), Encoding.BECH32M))
-
-
-@functools.lru_cache(ADDRESS_CACHE_SIZE)
-def decode_address(address: str) -> bytes:
-    """Return the public key in `address`. Raise ValueError for a typo."""
-    prefix, data, encoding = bech32_decode(address)
-    public_key = bytes(convertbits(data, 5, 8, pad=False))
-    if (prefix, encoding, len(public_key)) != ("rub", Encoding.BECH32M, 32):
-        raise ValueError(f"{address!r} is not a Bech32m address of 32 bytes with the prefix rub1")
-    return public_key
-
-
-def get_address(key: Ed25519PrivateKey) -> str:
-    """Return the address of the account that `key` controls."""
-    return encode_address(key.public_key().public_bytes_raw())
-
-
-def get_fee_pool(shard: int) -> str:
-    """Return the address that forwards the fees of `shard` to the chain's fee account."""
-    return encode_address(struct.pack("<I28s", shard, b"rubicon/fee-pool"))
-
-
-def read_key_file(path: Path) -> Ed25519PrivateKey:
-    """Read a file that `rubicon keygen` wrote."""
-    seed = bytes.fromhex(json.loads(path.read_text())["seed"])
-    return Ed25519PrivateKey.from_private_bytes(seed)
-
-
-def _encode_keys(addresses: Sequence[str]) -> bytes:
-    return bytes([len(addresses)]) + b"".join(sorted(map(decode_address, addresses)))
-
-
-@dataclass(frozen=True)
-class Mint:
-    """Creates `amount` in the account `to`. Only the chain's issuer may."""
-
-    to: str
-    amount: int
-
-
-@dataclass(frozen=True)
-class Burn:
-    """Destroys `amount` of the issuer's balance."""
-
-    amount: int
-
-
-@dataclass(frozen=True)
-class SetKeys:
-    """Lets any `threshold` of `keys`, which are addresses, control the account."""
-
-    keys: Sequence[str]
-    threshold: int
-
-
-@dataclass(frozen=True)
-class Close:
-    """Closes the account for good, so that later credits bounce."""
-
-
-@dataclass(frozen=True)
-class SetForwarding:
-    """Sends `share_basis_points` / 10,000 of each later credit on to the account `to`."""
-
-    to: str
-    share_basis_points: int
-
-
-# Each transfer is an (address, amount) pair.
-Action = Sequence[tuple[str, int]] | Mint | Burn | SetKeys | Close | SetForwarding
-
-
-def _encode_action(action: Action) -> tuple[bytes, JsonObject]:
-    """Return the signed bytes of `action`, and its field in a body."""
-    match action:
-        case Mint(to, amount):
-            content = struct.pack("<B32sQ", 3, decode_address(to), amount)
-            return content, {"mint": {"to": to, "amount": str(amount)}}
-        case Burn(amount):
-            return struct.pack("<BQ", 4, amount), {"burn": str(amount)}
-        case SetKeys(keys, threshold):
-            content = bytes([5, threshold]) + _encode_keys(keys)
-            return content, {"set_keys": {"threshold": threshold, "keys": list(keys)}}
-        case Close():
-            return bytes([1]), {"close": True}
-        case SetForwarding(to, share_basis_points):
-            content = struct.pack("<B32sH", 2, decode_address(to), share_basis_points)
-            return content, {"forwarding": {"to": to, "share_basis_points": share_basis_points}}
-    content = bytes([0, len(action)])
-    content += b"".join(struct.pack("<32sQ", decode_address(to), amount) for to, amount in action)
-    return content, {"transfers": [{"to": to, "amount": str(amount)} for to, amount in action]}
-
-
-@functools.lru_cache(ADDRESS_CACHE_SIZE)
-def _check_public_key(address: str) -> None:
-    """Raise ValueError unless `address` is a point of the curve, or a fee pool."""
-    encoding = decode_address(address)
-    y = int.from_bytes(encoding, "little") % 2**255
-    # x^2 = (y^2 - 1) / (d y^2 + 1) has a solution if the product of the two is a square.
-    is_point = pow((y * y - 1) * (CURVE_D * y * y + 1), FIELD_PRIME // 2, FIELD_PRIME) <= 1
-    if not is_point and encode_address(encoding) != get_fee_pool(encoding[0]):
-        raise ValueError(f"{address} is no public key, so nobody could ever sign for it")
-
-
-def _check_action(action: Action) -> None:
-    """Raise if `action` cannot be encoded, or would strand money."""
-    _encode_action(action)
-    match action:
-        case Mint(to) | SetForwarding(to) if action != SetForwarding(to, 0):
-            _check_public_key(to)
-        case SetKeys(keys):
-            for address in keys:
-                _check_public_key(address)
-        case [*transfers]:
-            for address, _ in transfers:
-                _check_public_key(address)
-
-
-def _decode_action(body: JsonObject) -> Action:
-    match body:
-        case {"transfers": transfers}:
-            return [(transfer["to"], int(transfer["amount"])) for transfer in transfers]
-        case {"mint": {"to": to, "amount": amount}}:
-            return Mint(to, int(amount))
-        case {"burn": amount}:
-            return Burn(int(amount))
-        case {"set_keys": {"keys": keys, "threshold": threshold}}:
-            return SetKeys(keys, threshold)
-        case {"close": True}:
-            return Close()
-        case {"forwarding": {"to": to, "share_basis_points": share_basis_points}}:
-            return SetForwarding(to, share_basis_points)
-    raise ValueError("expected a body with transfers, mint, burn, set_keys, close or forwarding")
-
-
-def _sign_id(payment_id: str, key: Ed25519PrivateKey) -> str:
-    return key.sign(bytes([len(NAMESPACE)]) + NAMESPACE + bytes.fromhex(payment_id)).hex()
-
-
-@dataclass(frozen=True)
-class Payment:
-    """The signed fields of a payment. `transfers` can also be any other Action."""
-
-    transfers: Action
-    sequence: int
-    expires_at_ms: int
-    reference: str = ""
-    allow_gaps: bool = False
-    max_fee: int | None = None
-    """The highest total fee at which the payment may execute. It needs protocol version 3."""
-    uses_key_sequence: bool = False
-    """Whether `sequence` is the account's `next_key_sequence`, as for SetKeys from version 3."""
-    nonce: int | None = None
-    """From version 4: a random number that keeps equal payments of different callers distinct."""
-
-    @classmethod
-    def from_body(cls, body: JsonObject) -> Self:
-        """Read a body that was prepared elsewhere, so that a signer can check and `cosign` it.
-
-        Raise ValueError unless its `id` is the hash of the returned fields.
-        """
-        if (computed_id := cls.compute_id(body)) != body["id"]:
-            raise ValueError(f"id is {body['id']}, but the other fields give {computed_id}")
-        return cls._decode_body(body)
-
-    @classmethod
-    def compute_id(cls, body: JsonObject) -> str:
-        """Return the id that the fields of `body` give, whatever its `id` says."""
-        signers = [entry["key"] for entry in body.get("signers", [])]
-        payment = cls._decode_body(body)
-        return str(payment._create_body(body["chain_id"], body["from"], signers)["id"])
-
-    @classmethod
-    def _decode_body(cls, body: JsonObject) -> Self:
-        reference_bytes = bytes.fromhex(body.get("reference_hex", ""))
-        return cls(
-            _decode_action(body),
-            int(body["sequence"]),
-            int(body["expires_at_ms"]),
-            body.get("reference") or reference_bytes.decode(errors="surrogateescape"),
-            body.get("allow_gaps", False),
-            int(body["max_fee"]) if "max_fee" in body else None,
-            body.get("uses_key_sequence", False),
-            int(body["nonce"]) if "nonce" in body else None,
-        )
-
-    def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
-        """Return the content that the payment id covers."""
-        reference = self.reference.encode(errors="surrogateescape")
-        flags = [self.allow_gaps, bool(signers), self.max_fee is not None, self.uses_key_sequence]
-        flags.append(self.nonce is not None)
-        content = struct.pack(
-            "<BB32sQQB",
-            1,
-            sum(is_set << bit for bit, is_set in enumerate(flags)),
-            sender,
-            self.sequence,
-            self.expires_at_ms,
-            len(reference),
-        )
-        optional_fields = [
-            struct.pack("<Q", n) for n in (self.max_fee, self.nonce) if n is not None
-        ]
-        content += reference + b"".join(optional_fields) + _encode_action(self.transfers)[0]
-        return content + _encode_keys(signers) if signers else content
-
-    def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
-        """Return the body for `POST /v1/payments`, from the account whose address is `key`'s."""
-        body = self._create_body(chain_id, get_address(key), [])
-        return body | {"signature": _sign_id(body["id"], key)}
-
-    def prepare(self, chain_id: str, account: str, signers: Sequence[str]) -> JsonObject:
-        """Return a body from `account` that each of `signers` has yet to `cosign`."""
-        entries = [{"key": address} for address in sorted(signers, key=decode_address)]
-        return self._create_body(chain_id, account, signers) | {"signers": entries}
-
-    def cosign(self, body: JsonObject, key: Ed25519PrivateKey) -> JsonObject:
-        """Return `body` with the signature of `key`. It signs this payment's own fields."""
-        signers = [entry["key"] for entry in body["signers"]]
-        payment_id = self._create_body(body["chain_id"], body["from"], signers)["id"]
-        entries = [dict(entry) for entry in body["signers"]]
-        entries[signers.index(get_address(key))]["signature"] = _sign_id(payment_id, key)
-        return body | {"signers": entries}
-
-    def _create_body(self, chain_id: str, account: str, signers: Sequence[str]) -> JsonObject:
-        content = self.encode(decode_address(account), signers)
-        body: JsonObject = {
-            "chain_id": chain_id,
-            "id": blake3(bytes.fromhex(chain_id) + content).hexdigest(),
-            "from": account,
-            "sequence": self.sequence,
-            "allow_gaps": self.allow_gaps,
-            "expires_at_ms": self.expires_at_ms,
-            "reference": self.reference,
-        }
-        if self.max_fee is not None:
-            body["max_fee"] = str(self.max_fee)
-        if self.nonce is not None:
-            body["nonce"] = str(self.nonce)
-        if self.uses_key_sequence:
-            body["uses_key_sequence"] = True
-        return body | _encode_action(self.transfers)[1]
-
-
 @dataclass(frozen=True)
 class _SendOrder:
     """Keeps one payment's request behind that of the previous sequence number."""
@@ -469,8 +174,12 @@ class _SequenceAllocator:
             version = state.get("protocol_version", 2)
             has_version_3, has_version_4 = version >= 3, version >= 4 and version != V3_TEST_VERSION
             is_exhausted = has_version_4 and state["next_sequence"] == 2**64 - 1
-            if uses_key_sequence := is_exhausted or (has_version_3 and isinstance(action, SetKeys)):
-                sequence, allow_gaps, order = state["next_key_sequence"], False, _SendOrder()
+            named_sequence = None
+            if has_version_3 and normalize_action(action).has_named_counter:
+                named_sequence = normalize_action(action).get_named_sequence(state)
+            if uses_key_sequence := is_exhausted or named_sequence is not None:
+                sequence = state["next_key_sequence"] if named_sequence is None else named_sequence
+                allow_gaps, order = False, _SendOrder()
             else:
                 sequence = max(self._next_sequence, state["next_sequence"])
                 # With gaps, a predecessor that is refused cannot block this payment.
@@ -480,8 +189,9 @@ class _SequenceAllocator:
             self._lock.release()
         reference = reference or secrets.token_hex(8)
         if has_version_3 and max_fee is None:
-            fee_count = len(action) if isinstance(action, Sequence) else 1
-            max_fee = min(DEFAULT_MAX_FEE_FACTOR * fee_count * int(state["fee"]), 2**64 - 1)
+            max_fee = compute_default_max_fee(
+                normalize_action(action).count_fees(), int(state["fee"])
+            )
         nonce = secrets.randbits(64) if has_version_4 else None
         # Before version 4, only this random part separates equal payments of two processes.
         expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
@@ -628,40 +338,53 @@ class Client:
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
 
-    def get_chain(self) -> JsonObject:
+    def get_chain(self) -> openapi.ChainJson:
         """Return `fee`, `shard_count`, and `money`: the issuer, fee account and currency."""
-        return self._send_request("/v1/chain")
+        return cast(openapi.ChainJson, self._send_request("/v1/chain"))
 
-    def get_account(self, address: str, *, allow_stale: bool = False) -> JsonObject:
+    def get_time_ms(self) -> int:
+        """Return the chain time of the newest final master block."""
+        status = self._send_request("/v1/status")
+        if "time_ms" not in status:
+            raise ApiError(f"{self.url}/v1/status: the response has no time_ms")
+        return int(status["time_ms"])
+
+    def get_account(self, address: str, *, allow_stale: bool = False) -> openapi.AccountJson:
         """Return the account's final `balance` (a decimal string) and `next_sequence`.
 
         Raise ApiError if that state is over 30 s old, unless `allow_stale`.
         """
-        return self._send_query(f"/v1/accounts/{address}", allow_stale=allow_stale)
+        return cast(
+            openapi.AccountJson,
+            self._send_query(f"/v1/accounts/{address}", allow_stale=allow_stale),
+        )
 
-    def get_supply(self, *, allow_stale: bool = False) -> JsonObject:
+    def get_supply(self, *, allow_stale: bool = False) -> openapi.SupplyJson:
         """Return `supply`, `genesis_supply`, `minted` and `burned`, with their `block`."""
-        return self._send_query("/v1/supply", allow_stale=allow_stale)
+        return cast(openapi.SupplyJson, self._send_query("/v1/supply", allow_stale=allow_stale))
 
-    def get_status(self, payment_id: str) -> JsonObject:
+    def get_status(self, payment_id: str) -> openapi.StatusJson:
         """Return what is known about a payment now."""
-        return self._send_request(f"/v1/payments/{payment_id}")
+        return cast(openapi.StatusJson, self._send_request(f"/v1/payments/{payment_id}"))
 
-    def get_trace(self, payment_id: str) -> JsonObject:
+    def get_trace(self, payment_id: str) -> openapi.TraceJson:
         """Return the `entries` of a payment's debit and of every credit, forward and bounce."""
-        return self._send_request(f"/v1/payments/{payment_id}/trace")
+        return cast(openapi.TraceJson, self._send_request(f"/v1/payments/{payment_id}/trace"))
 
-    def get_receipt(self, payment_id: str) -> JsonObject:
+    def get_receipt(self, payment_id: str) -> openapi.Proof:
         """Return the proof of a payment's result, which `verify_receipt` checks offline."""
-        return self._send_request(f"/v1/payments/{payment_id}/receipt")
+        return cast(openapi.Proof, self._send_request(f"/v1/payments/{payment_id}/receipt"))
 
-    def get_statement(self, address: str, **parameters: str | int) -> JsonObject:
+    def get_statement(self, address: str, **parameters: str | int) -> openapi.StatementJson:
         """Return one page. `parameters` are the endpoint's, such as `cursor` or `reference`."""
-        return self._send_query(f"/v1/accounts/{address}/statement", **parameters)
+        return cast(
+            openapi.StatementJson,
+            self._send_query(f"/v1/accounts/{address}/statement", **parameters),
+        )
 
     def iterate_statement(
         self, address: str, from_time_ms: int, to_time_ms: int, **parameters: str | int
-    ) -> Iterator[JsonObject]:
+    ) -> Iterator[openapi.StatementJson]:
         """Yield every page of a period that excludes `to_time_ms`. There is at least one.
 
         Raise ApiError instead of yielding a page from which entries may be missing.
@@ -679,13 +402,13 @@ class Client:
                 return
             parameters["cursor"] = page["next_cursor"]
 
-    def watch_account(self, address: str, cursor: str = "") -> Iterator[JsonObject]:
+    def watch_account(self, address: str, cursor: str = "") -> Iterator[openapi.StatementJson]:
         """Yield statement pages as they arise. After an ApiError, resume from `next_cursor`."""
         url = f"{self.url}/v1/accounts/{address}/events?cursor={cursor}"
         try:
             with urllib.request.urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
                 for page in (json.loads(line[5:]) for line in response if line[:5] == b"data:"):
-                    yield _check_answer(url, page)
+                    yield cast(openapi.StatementJson, _check_answer(url, page))
         except (OSError, HTTPException, ValueError) as error:
             raise ApiError(f"{url}: {error}") from error
         raise ApiError(f"{url}: the stream ended")
@@ -743,7 +466,7 @@ class Client:
         # An invalid pair must fail the call before any payment is sent.
         actions = [[(to, amount)] for to, amount in transfers]
         for action in actions:
-            _check_action(action)
+            normalize_action(action).validate()
         return _BatchPayer(
             f"{self.url}/v1/payments",
             self._get_allocator(get_address(key)),
@@ -760,7 +483,7 @@ class Client:
         max_fee: int | None = None,
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
-        _check_action(action)
+        normalize_action(action).validate()
         allocator = self._get_allocator(account)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         results: list[JsonObject] = []
@@ -796,7 +519,7 @@ class Client:
 
         The default reference is random, so that two equal actions are two payments.
         """
-        _check_action(action)
+        normalize_action(action).validate()
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         state = self._fetch_sender_state(account, deadline)
         allocator = _SequenceAllocator(lambda _: state)

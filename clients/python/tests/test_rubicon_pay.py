@@ -1,4 +1,4 @@
-"""Checks the client against the signing vectors and a devnet. Run it through `check.sh`."""
+"""Checks the HTTP client against a devnet. Run it through `check.sh`."""
 
 import csv
 import itertools
@@ -10,6 +10,7 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -24,47 +25,15 @@ from rubicon_pay import (
     Payment,
     ProofError,
     SetKeys,
-    decode_address,
     get_address,
     read_key_file,
     verify_receipt,
 )
 
-VECTORS = json.loads((Path(__file__).parents[2] / "docs/signing-vectors.json").read_text())
-
 
 def run_command(*arguments: str) -> JsonObject:
     output: JsonObject = json.loads(subprocess.check_output([os.environ["RUBICON"], *arguments]))
     return output
-
-
-def test_signing_matches_the_transfer_vectors() -> None:
-    vectors = [vector for vector in VECTORS if "transfers" in vector["payment"]]
-    assert vectors
-    for vector in vectors:
-        expected = {"reference": ""} | vector["payment"]
-        payment = Payment(
-            [(transfer["to"], int(transfer["amount"])) for transfer in expected["transfers"]],
-            expected["sequence"],
-            expected["expires_at_ms"],
-            expected["reference"],
-            expected["allow_gaps"],
-            int(expected["max_fee"]) if "max_fee" in expected else None,
-        )
-        key = Ed25519PrivateKey.from_private_bytes(bytes.fromhex(vector["seed"]))
-        assert payment.sign(expected["chain_id"], key) == expected
-
-
-def test_vectors_can_be_read_for_signing() -> None:
-    for vector in VECTORS:
-        body = vector["payment"]
-        assert Payment.from_body(body).sequence == body["sequence"]
-
-
-def test_address_typo_is_refused() -> None:
-    address = VECTORS[0]["payment"]["from"]
-    with pytest.raises(ValueError):  # noqa: PT011 (the library's error has no message)
-        decode_address(address[:-1] + ("q" if address[-1] != "q" else "p"))
 
 
 def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
@@ -73,7 +42,7 @@ def test_resent_payment_pays_once(devnet: tuple[Client, Path]) -> None:
     payment = Payment([(recipient, 250)], 0, time.time_ns() // 1_000_000 + 60_000, "invoice 7")
     body = payment.sign(client.chain_id, read_key_file(accounts / "0.key"))
     results = [client.submit_payment(body), client.submit_payment(body)]
-    results.append(client.get_status(body["id"]))
+    results.append(dict(client.get_status(body["id"])))
     assert {(result["status"], result["height"]) for result in results} == {
         ("settled", results[0]["height"])
     }
@@ -164,7 +133,7 @@ def test_collected_fees_reconcile_in_every_period(devnet: tuple[Client, Path]) -
     assert int(states[2]["balance"]) - int(states[1]["balance"]) == 2 * shard_count
     for start, end in itertools.combinations(states, 2):
         period = start["chain_time_ms"] + 1, end["chain_time_ms"] + 1
-        pages = list(client.iterate_statement(fee_account, *period, limit=3))
+        pages: list[Any] = list(client.iterate_statement(fee_account, *period, limit=3))
         change = sum(int(entry["change"]) for page in pages for entry in page["entries"])
         assert int(pages[0]["opening_balance"]) + change == int(pages[-1]["closing_balance"])
         assert [pages[0]["opening_balance"], pages[-1]["closing_balance"]] == [
@@ -182,7 +151,8 @@ def test_concurrent_payments_of_one_account_all_settle(devnet: tuple[Client, Pat
         results = list(executor.map(lambda _: client.send_payment(key, recipient, 3), range(100)))
     assert [result["status"] for result in results] == ["settled"] * 100
     assert client.get_account(recipient)["balance"] == "300"
-    assert client.get_receipt(results[0]["id"])["claim"]["payment"]["max_fee"] == "2"
+    receipt: Any = client.get_receipt(results[0]["id"])
+    assert receipt["claim"]["payment"]["max_fee"] == "2"
 
 
 def test_many_payments_from_one_thread_each_get_their_result(devnet: tuple[Client, Path]) -> None:
@@ -219,7 +189,8 @@ def test_reference_appears_in_events_statement_and_receipt(devnet: tuple[Client,
     event = next(pages)
     for page in event, client.get_statement(recipient, reference=reference, newest_first=True):
         assert [entry["payment_id"] for entry in page["entries"]] == [result["id"]]
-    receipt, genesis_path = client.get_receipt(result["id"]), accounts.parent / "genesis.json"
+    receipt: Any = client.get_receipt(result["id"])
+    genesis_path = accounts.parent / "genesis.json"
     claim = verify_receipt(receipt, genesis_path, os.environ["RUBICON"])
     assert (claim["status"], claim["payment"]["reference"]) == ("settled", reference)
     receipt["claim"]["payment"]["transfers"][0]["amount"] = "6"

@@ -6,21 +6,19 @@ If SCREENSHOT_DIRECTORY is set, each checked state is saved there at a phone's a
 import os
 import re
 import shutil
-import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from playwright.sync_api import Locator, Page, Route, ViewportSize, expect, sync_playwright
 
-from rubicon_pay import Burn, Client, Mint, Payment, SetKeys, get_address, read_key_file
+from processes import Devnet, pause_processes
+from rubicon_pay import Burn, Mint, Payment, SetKeys, get_address, read_key_file
 
-Devnet = tuple[Client, Path]
 CHROMIUM = shutil.which("chromium")
 PHONE: ViewportSize = {"width": 390, "height": 800}
 LAPTOP: ViewportSize = {"width": 1280, "height": 800}
@@ -43,25 +41,6 @@ def page(devnet: Devnet) -> Iterator[Page]:
         expect(page.locator("#health")).to_have_text(HEALTHY)
         yield page
         assert script_errors == []
-
-
-@contextmanager
-def pause_processes(devnet: Devnet, *name_prefixes: str) -> Iterator[None]:
-    """Pause the processes of this devnet whose names start with one of `name_prefixes`."""
-    config_prefixes = [bytes(devnet[1].parent / "nodes" / prefix) for prefix in name_prefixes]
-    process_ids = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        with suppress(OSError):
-            if any(prefix in path.read_bytes() for prefix in config_prefixes):
-                process_ids.append(int(path.parent.name))
-    assert process_ids
-    try:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGSTOP)
-        yield
-    finally:
-        for process_id in process_ids:
-            os.kill(process_id, signal.SIGCONT)
 
 
 def run_command(devnet: Devnet, *arguments: str) -> None:

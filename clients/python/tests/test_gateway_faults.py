@@ -13,7 +13,7 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-import rubicon_pay
+import rubicon_pay.client
 from rubicon_pay import ApiError, Client, JsonObject, get_address
 
 KEY = Ed25519PrivateKey.from_private_bytes(bytes(32))
@@ -88,8 +88,8 @@ def test_each_pair_has_a_result_after_the_gateway_stops(
         gateway.stop_listening()
         return 502, {"error": "unavailable", "message": "stopping"}
 
-    monkeypatch.setattr(rubicon_pay, "SUBMIT_TIMEOUT_S", 4)
-    monkeypatch.setattr(rubicon_pay, "MAX_OPEN_CONNECTIONS", 1)
+    monkeypatch.setattr(rubicon_pay.client, "SUBMIT_TIMEOUT_S", 4)
+    monkeypatch.setattr(rubicon_pay.client, "MAX_OPEN_CONNECTIONS", 1)
     gateway.answer_payment = settle_and_stop
     results = gateway.create_client().send_payments(KEY, [(ADDRESS, 1)] * 3)
     assert [(result["status"], result["is_debited"]) for result in results] == [
@@ -113,7 +113,7 @@ def test_interruption_carries_the_sent_payments(
             is_interrupted.wait(60)
         return response
 
-    monkeypatch.setattr(rubicon_pay, "MAX_OPEN_CONNECTIONS", 1)
+    monkeypatch.setattr(rubicon_pay.client, "MAX_OPEN_CONNECTIONS", 1)
     gateway.answer_payment = settle_and_interrupt
     client = gateway.create_client()
     send = (
@@ -145,7 +145,7 @@ def test_refused_connections_give_results(
             gateway.stop_listening()
         return 200, STATE
 
-    monkeypatch.setattr(rubicon_pay, "SUBMIT_TIMEOUT_S", 4)
+    monkeypatch.setattr(rubicon_pay.client, "SUBMIT_TIMEOUT_S", 4)
     gateway.answer_read = stop_at_last_read
     results = client.send_payments(KEY, [(ADDRESS, 1)] * 100)
     assert (results[0]["status"], results[-1]["status"]) == ("unknown", "unsent")
@@ -211,7 +211,7 @@ def test_queued_calls_end_without_signing_while_the_gateway_is_paused(
         is_resumed.wait()
         return 200, STATE
 
-    monkeypatch.setattr(rubicon_pay, "SUBMIT_TIMEOUT_S", 1)
+    monkeypatch.setattr(rubicon_pay.client, "SUBMIT_TIMEOUT_S", 1)
     gateway.answer_read = wait_for_resumption
     with ThreadPoolExecutor(30) as executor:
         calls = [executor.submit(client.send_payment, KEY, ADDRESS, 1) for _ in range(30)]
@@ -282,7 +282,7 @@ def test_stream_that_ends_inside_an_event_raises_api_error(
     client, events = gateway.create_client(), b'data: {"entries": []}\n\ndata: {"entr'
     monkeypatch.setattr("urllib.request.urlopen", lambda *_, **__: io.BytesIO(events))
     pages = client.watch_account(ADDRESS)
-    assert next(pages) == {"entries": []}
+    assert dict(next(pages)) == {"entries": []}
     with pytest.raises(ApiError):
         next(pages)
 

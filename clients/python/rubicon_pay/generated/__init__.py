@@ -1,0 +1,1 @@
+"""Types generated from the API's definition by `tests/test_generated.py`."""

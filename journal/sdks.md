@@ -1,0 +1,29 @@
+# SDKs that store each payment and stream it
+
+**Problem.** The Python client paid 110 to 370 per second, because each payment made up to four HTTP requests on new connections. A plain gRPC stream
+from Python did 13,000. Killing it and retrying an order paid twice. There was no TypeScript SDK.
+
+**Rule.** A key has one payment that can still run. It is durable before it is sent. It is replaced only in a write transaction that still finds its id,
+after the gateway has called it expired or superseded. So no process needs a lease, and a killed one leaves nothing to clean up.
+A void payment is never reported as "not debited", because another process may replace it. Only `cancel`, which records its decision in the same way, says that.
+
+| Question | Choice | Rejected, and why |
+|---|---|---|
+| The store | SQLite in WAL mode with full syncs, and one commit for whatever has queued | An own log needs locking, an index and compaction in each language |
+| Order among payments | `allow_gaps` and no `min_next_sequences`; a superseded order is signed again | With consecutive numbers, one refused payment, or one that a killed process stored and never sent, blocks its successors until it expires |
+| The next sequence number | The higher of the store's counter and a read that is at most 30 s old | With the counter alone, a number that another program used long ago gives `pruned` without an indexer, and the key stays undecided |
+| A fee above the default `max_fee` | Wait until the payment is void | A second copy with the same number is faster, but a key would have two live ids |
+| Python's concurrency | One event loop; `Payer` wraps it in a thread | Each signature and each row of `executemany` releases the GIL, and may wait 5 ms to get it back from a busy thread |
+
+**Python's time.** 100,000 payments with random UUIDs as keys, 8 senders and a devnet on the same 32 cores, at a load average of 30 to 90 from other work. Single runs, so only large differences count.
+
+| Step | Payments/s | CPU per payment |
+|---|---|---|
+| Sign and write inside the transaction, then commit (50,000 payments) | 5,600 | 124 µs |
+| No `getpid` or `getrandom` per payment (7% of the samples), and multi-row statements | 7,400 | 116 µs |
+| Write and commit in a thread while the next batch is signed; store results without reading their rows | 9,100 and 9,700 | 119 and 111 µs |
+
+The early signatures are *drafts*: the next transaction checks each against the store, and signs again if another process took the number.
+libsodium signs in 28 µs, and OpenSSL in 45. The signature is now 37% of the event loop's time, garbage collection about 15%, and nothing else over 7%.
+The store's thread takes 29 µs. A new recipient's checksum comes from tables, in about 6 µs. Its curve check is GMP's Jacobi symbol, about 4 µs; a libsodium addition took 20.
+A native extension could sign a batch on other cores, at the price of a wheel for each platform.
