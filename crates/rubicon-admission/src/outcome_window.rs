@@ -161,7 +161,7 @@ impl OutcomeWindow {
                 ids.push((self.hasher.hash_one(summary.id.0), value));
                 let sequence = summary.sequence;
                 let sender = self.hasher.hash_one(summary.sender.0);
-                // A leaf of protocol version 1 has no sequence numbers.
+                // An application need not use sequence numbers.
                 let first = sequence + 1 - leaf.to_charge().sequence_count.max(1);
                 sequences.entry(sender).or_insert((first, sequence)).1 = sequence;
             }

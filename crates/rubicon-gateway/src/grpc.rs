@@ -203,13 +203,11 @@ impl Rubicon for Gateway {
 
     async fn get_statement(&self, request: Request<GetStatementRequest>) -> Reply<StatementPage> {
         let request = request.get_ref();
-        let mut page = (self
+        let page = (self
             .0
             .client
             .wait_for_statement(request, request.to_time_ms()))
         .await?;
-        // An indexer of version 0.5.0 does not set it.
-        page.is_period_complete = page.covers_period(request.to_time_ms);
         Ok(Response::new(page))
     }
 

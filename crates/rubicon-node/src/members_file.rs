@@ -14,9 +14,9 @@ use serde::{Deserialize, Serialize};
 
 /// The file's name.
 pub const MEMBERS_FILE: &str = "members.json";
-const FORMAT_VERSION: u32 = 1;
-const CHECKSUM_BITS: usize = 64;
-const CHECKSUM_DIGITS: [char; 2] = [' ', '\t'];
+const FORMAT_VERSION: u32 = 2;
+/// The format of releases up to 0.6.0.
+const VERSION_WITHOUT_CHECKSUM: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -24,31 +24,20 @@ struct Contents {
     format_version: u32,
     chain_id: Hash,
     membership: Membership,
+    checksum: Option<Hash>,
 }
 
 impl Contents {
-    /// One line of spaces and tabs, because release 0.5.0 refuses a file with another field.
-    fn compute_checksum(&self) -> Result<String> {
-        let hash = Hash::of(&serde_json::to_vec(self)?);
-        let bits = (0..CHECKSUM_BITS).map(|index| hash.0[index / 8] >> (index % 8) & 1);
-        Ok(bits.map(|bit| CHECKSUM_DIGITS[usize::from(bit)]).collect())
+    fn compute_checksum(&self) -> Result<Option<Hash>> {
+        let fields = serde_json::to_vec(&(self.format_version, self.chain_id, &self.membership))?;
+        Ok((self.format_version != VERSION_WITHOUT_CHECKSUM).then(|| Hash::of(&fields)))
     }
 
-    fn encode(&self) -> Result<String> {
-        let json = serde_json::to_string_pretty(self)?;
-        Ok(format!("{json}\n{}\n", self.compute_checksum()?))
-    }
-
-    /// Accepts a file without a checksum, as release 0.5.0 writes it.
     fn decode(bytes: &[u8]) -> Result<Self> {
         let text = str::from_utf8(bytes)?.trim_start_matches('\u{feff}');
         let contents: Self = serde_json::from_str(text)?;
-        let expected = contents.compute_checksum()?;
-        let checksum = text.lines().rfind(|line| {
-            line.len() == CHECKSUM_BITS && line.trim_matches(CHECKSUM_DIGITS).is_empty()
-        });
         ensure!(
-            checksum.is_none_or(|checksum| checksum == expected),
+            contents.checksum == contents.compute_checksum()?,
             "the checksum does not match the fields"
         );
         Ok(contents)
@@ -105,12 +94,13 @@ impl MembersFile {
             format_version,
             chain_id,
             membership,
+            ..
         }) = (self.read_contents()?).and_then(|contents| contents.inspect_err(log_damage).ok())
         else {
             return Ok(None);
         };
         ensure!(
-            (format_version, chain_id) == (FORMAT_VERSION, self.chain_id),
+            format_version <= FORMAT_VERSION && chain_id == self.chain_id,
             "{} has format_version {format_version} and chain_id {chain_id}; expected {FORMAT_VERSION} and {}",
             path.display(),
             self.chain_id
@@ -135,13 +125,15 @@ impl MembersFile {
         if !membership.supersedes(stored.as_ref().unwrap_or(&self.genesis_membership)) {
             return Ok(());
         }
-        let contents = Contents {
+        let mut contents = Contents {
             format_version: FORMAT_VERSION,
             chain_id: self.chain_id,
             membership: membership.clone(),
+            checksum: None,
         };
-        let (path, text) = (self.get_path(), contents.encode()?);
-        rubicon_api::write_atomically(&path, |writer| write!(writer, "{text}"))
+        contents.checksum = contents.compute_checksum()?;
+        let (path, text) = (self.get_path(), serde_json::to_string_pretty(&contents)?);
+        rubicon_api::write_atomically(&path, |writer| writeln!(writer, "{text}"))
             .with_context(|| format!("cannot write {}", path.display()))
     }
 
@@ -164,8 +156,6 @@ impl MembersFile {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeSet;
-
     use rubicon_types::EpochConfig;
 
     use super::*;
@@ -198,11 +188,9 @@ mod tests {
             );
         }
 
-        // Release 0.5.0 reads exactly these fields, and writes no checksum.
-        let contents: serde_json::Map<_, _> = serde_json::from_slice(&original).unwrap();
-        let names = BTreeSet::from_iter(contents.keys().map(String::as_str));
-        assert_eq!(names, ["chain_id", "format_version", "membership"].into());
-        for bytes in [original, serde_json::to_vec(&contents).unwrap()] {
+        // Release 0.6.0 appended a line of spaces and tabs.
+        let old = serde_json::json!({"format_version": 1, "chain_id": Hash::ZERO, "membership": expected});
+        for bytes in [original, format!("{old}\n \t\t \n").into_bytes()] {
             fs::write(file.get_path(), bytes).unwrap();
             assert_eq!(file.read_membership().unwrap().as_ref(), Some(&expected));
         }

@@ -15,15 +15,13 @@ use crate::{
     blocks::{BLOCK_HEDGE_DELAY, BlockStore, create_finality},
     context::{ShardContext, wait_for_disk},
     master_blocks::prefetch_master_blocks,
-    peers::{FetchError, REQUEST_TIMEOUT},
+    peers::FetchError,
     protocol::{BlockBody, BlockResponse, BlockWithBatches, MAX_BLOCK_BATCHES, Request},
 };
 
 /// Estimates of a block's size, for when no response has told it yet.
 const BYTES_PER_BLOCK: u64 = 512;
 const BYTES_PER_MESSAGE: u64 = 64;
-/// The number of blocks that are requested singly, at once, from a peer that refuses [`Request::Blocks`].
-const MAX_SINGLE_REQUESTS: u64 = 32;
 
 /// A block whose record matches the master chain. The batches may name accounts that the local state
 /// lacks, so only applying the block verifies that they hold its externals.
@@ -139,41 +137,17 @@ async fn fetch_blocks(
         max_bytes,
         known_batches: shard.log.list_recent_batches(),
     };
-    let is_refused = process.peers.refuses_block_ranges(peer);
-    let send_request = async {
-        match is_refused {
-            true => Err(FetchError::Failed),
-            false => {
-                (process
-                    .peers
-                    .try_request_from::<Vec<BlockWithBatches>>(peer, &request))
-                .await
-            }
-        }
-    };
-    // A peer of 0.5.0 would also refuse the master blocks, so a failure ends that request.
+    let send_request = (process.peers).try_request_from::<Vec<BlockWithBatches>>(peer, &request);
     let prefetch = prefetch_master_blocks(process, master_heights).map(Ok);
     let response = try_join(send_request, prefetch).await;
     let error = response.as_ref().err().copied();
-    let mut downloads: FuturesOrdered<_> = match response {
-        Ok((blocks, ())) => (heights.clone().zip(blocks))
-            .map(|(height, block)| complete_block(shard, peer, height, block).boxed())
-            .collect(),
-        // Release 0.5.0 refuses the request.
-        Err(FetchError::Failed) if get_elapsed() < REQUEST_TIMEOUT => {
-            let count = (max_bytes / estimate_block_bytes(shard)).clamp(1, MAX_SINGLE_REQUESTS);
-            (heights.clone().take(count as usize))
-                .map(|height| fetch_single_block(shard, peer, height).boxed())
-                .collect()
-        }
-        Err(_) => FuturesOrdered::new(),
-    };
+    let received = response.map(|(blocks, ())| blocks).unwrap_or_default();
+    let mut downloads: FuturesOrdered<_> = (heights.clone().zip(received))
+        .map(|(height, block)| complete_block(shard, peer, height, block))
+        .collect();
     let mut blocks = Vec::new();
     while let Some(Some(block)) = downloads.next().await {
         blocks.push(block);
-    }
-    if error.is_some() && !is_refused && !blocks.is_empty() {
-        process.peers.record_range_refusal(peer);
     }
     let byte_count: u64 = blocks.iter().map(EncodedBlock::count_bytes).sum();
     if let Some(block_bytes) = byte_count.checked_div(blocks.len() as u64) {

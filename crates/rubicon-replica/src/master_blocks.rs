@@ -94,7 +94,7 @@ pub(crate) async fn restore_master_block(
     providers.extend(process.network.get_topology().list_archivers());
     let result = peers.fetch_and_decode(providers, MASTER_HEDGE_DELAY, fetch, import);
     if result.await.is_none() {
-        // This reaches the validators that hold no shard, and those that run release 0.5.0.
+        // This reaches the validators that hold no shard.
         let heights = &heights[..heights.len().min(MAX_SINGLE_REQUESTS)];
         let fetch_block = |height: &u64| master.fetch_block(*height, HISTORY_TIMEOUT);
         join_all(Vec::from_iter(heights.iter().map(fetch_block))).await;

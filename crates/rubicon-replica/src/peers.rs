@@ -1,6 +1,6 @@
 //! Choosing the peers to fetch from, and hedged requests to them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -25,7 +25,6 @@ pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const SUSPECT_DURATION_MS: u64 = 3_000;
 /// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
 const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
-const RANGE_REFUSAL_DURATION_MS: u64 = 60_000;
 const MAX_HEDGED_REQUESTS: usize = 3;
 
 /// Why a peer did not deliver.
@@ -44,8 +43,6 @@ pub(crate) struct Peers {
     shard_count: u8,
     holders: Mutex<HolderCache>,
     health: Mutex<PeerHealth>,
-    /// When each peer last served single blocks after it had refused [`Request::Blocks`].
-    range_refusals: Mutex<BTreeMap<NodeId, MonotonicMs>>,
 }
 
 #[derive(Default)]
@@ -63,7 +60,6 @@ impl Peers {
             shard_count: config.genesis.shard_count(),
             holders: Mutex::default(),
             health: Mutex::default(),
-            range_refusals: Mutex::default(),
         }
     }
 
@@ -93,16 +89,6 @@ impl Peers {
 
     fn suspect_peer_for(&self, peer: NodeId, duration_ms: u64) {
         (self.health.lock()).suspect_peer(self.runtime.monotonic_ms(), peer, duration_ms);
-    }
-
-    pub fn record_range_refusal(&self, peer: NodeId) {
-        (self.range_refusals.lock()).insert(peer, self.runtime.monotonic_ms());
-    }
-
-    /// Whether sending [`Request::Blocks`] to `peer` would probably waste a round trip.
-    pub fn refuses_block_ranges(&self, peer: NodeId) -> bool {
-        (self.range_refusals.lock().get(&peer))
-            .is_some_and(|at_ms| self.runtime.monotonic_ms() < *at_ms + RANGE_REFUSAL_DURATION_MS)
     }
 
     /// Orders `providers` with the suspects and the unreachable ones last.

@@ -13,7 +13,7 @@ use crate::{
 const MAX_HEALTHY_AGE_MS: u64 = 5000;
 /// On an idle chain, an archiver writes only every 512 master blocks. It is unready 100 blocks later.
 const MAX_ARCHIVER_LAG_BLOCKS: u64 = 650;
-/// From protocol version 4, an archiver writes an epoch's first block at once, so it needs no allowance for an idle chain.
+/// An archiver writes an epoch's first block at once, so it needs no allowance for an idle chain.
 const MAX_EPOCH_ENTRY_LAG_BLOCKS: u64 = 150;
 
 /// The newest final master state.
@@ -61,11 +61,11 @@ pub struct ArchiverStatusJson {
 }
 
 /// Describes each archiver once, by the report of an indexer that reached it if there is one.
-/// `parent_height` is that of the current epoch, if it has protocol version 4 or later.
+/// `parent_height` is that of the current epoch.
 fn list_archivers(
     indexers: &[IndexerStatus],
     master_height: u64,
-    parent_height: Option<u64>,
+    parent_height: u64,
 ) -> Vec<ArchiverStatusJson> {
     let mut statuses = Vec::from_iter(indexers.iter().flat_map(|indexer| &indexer.archivers));
     statuses.sort_by_key(|status| (&status.name, status.state() == ArchiverState::Unreachable));
@@ -73,10 +73,8 @@ fn list_archivers(
     // An archiver that is too old for the current epoch measures its lag against the previous one's end.
     let is_behind = |height: u64| {
         height + MAX_ARCHIVER_LAG_BLOCKS < master_height
-            || parent_height.is_some_and(|parent_height| {
-                height <= parent_height
-                    && parent_height + MAX_EPOCH_ENTRY_LAG_BLOCKS < master_height
-            })
+            || (height <= parent_height
+                && parent_height + MAX_EPOCH_ENTRY_LAG_BLOCKS < master_height)
     };
     let get_state = |status: &ArchiverStatus| match status.state() {
         ArchiverState::Ok if is_behind(status.master_height) => ArchiverState::Failing,
@@ -195,11 +193,7 @@ impl ChainStatusJson {
             is_healthy: shards.iter().all(|shard| shard.state != "stalled"),
             shards,
             indexers: indexers.iter().map(IndexerStatusJson::from).collect(),
-            archivers: list_archivers(
-                indexers,
-                summary.master_height,
-                epoch.config.has_v4_rules().then_some(epoch.parent_height),
-            ),
+            archivers: list_archivers(indexers, summary.master_height, epoch.parent_height),
         }
     }
 }
@@ -219,12 +213,10 @@ mod tests {
             ..IndexerStatus::default()
         };
         for (master_height, parent_height, expected) in [
-            (106, Some(6), "ok"),
-            (246, Some(6), "failing"),
-            (6 + 512, Some(5), "ok"),
-            (6 + 512, None, "ok"),
-            (6 + 700, Some(5), "failing"),
-            (6 + 700, None, "failing"),
+            (106, 6, "ok"),
+            (246, 6, "failing"),
+            (6 + 512, 5, "ok"),
+            (6 + 700, 5, "failing"),
         ] {
             let archivers =
                 list_archivers(std::slice::from_ref(&indexer), master_height, parent_height);

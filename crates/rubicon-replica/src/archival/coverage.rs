@@ -23,26 +23,15 @@ struct ChainCoverage {
 /// By chain index.
 pub(super) struct Coverage(BTreeMap<u8, ChainCoverage>);
 
-/// The byte of a coverage record's hash that is 1 if the bytes before it hold `floor_height`.
-const FLOOR_FLAG_INDEX: usize = size_of::<u64>();
-
 impl Coverage {
-    /// Releases up to 0.5.0 logged only `floor`, for all shards.
-    pub fn from_records(records: &[(RecordKey, Location)], floor: Floor) -> Self {
+    pub fn from_records(records: &[(RecordKey, Location)]) -> Self {
         let keys = records.iter().filter(|(key, _)| key.kind == COVERAGE_KIND);
         let decode_key = |(key, _): &(RecordKey, Location)| {
-            let floor_height = match key.hash.0[FLOOR_FLAG_INDEX] {
-                0 => floor.master_height,
-                _ => unpack_integer(key.hash),
+            let coverage = ChainCoverage {
+                height: key.height,
+                floor_height: unpack_integer(key.hash),
             };
-            let height = key.height;
-            (
-                key.shard,
-                ChainCoverage {
-                    height,
-                    floor_height,
-                },
-            )
+            (key.shard, coverage)
         };
         Self(keys.map(decode_key).collect())
     }
@@ -85,13 +74,11 @@ impl Coverage {
     /// Logs the heights, so that a restart can distinguish pruned blocks from a gap.
     pub fn append_records(&self, store: &Store) {
         for (&shard, chain) in &self.0 {
-            let mut hash = pack_integer(chain.floor_height);
-            hash.0[FLOOR_FLAG_INDEX] = 1;
             let key = RecordKey {
                 kind: COVERAGE_KIND,
                 shard,
                 height: chain.height,
-                hash,
+                hash: pack_integer(chain.floor_height),
             };
             store.append(key, Bytes::new());
         }

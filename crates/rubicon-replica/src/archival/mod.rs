@@ -50,7 +50,7 @@ use crate::{
 use coverage::{Coverage, Floor, MASTER_CHAIN_INDEX};
 use policy::{DiskUsage, Observation, RetentionPolicy};
 use repair::{FloorHeights, Repair, RepairKind, RepairRange};
-use report::{ReportExtension, StorageReport};
+use report::StorageReport;
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(500);
 /// A verifier's statement about its disk counts for this long.
@@ -64,7 +64,6 @@ const FALSE_FLOOR_TIMEOUT_US: u64 = 10_000_000;
 
 struct ReceivedReport {
     report: StorageReport,
-    floor_heights: Option<FloorHeights>,
     state: StorageState,
     expires_at_us: MonotonicUs,
 }
@@ -105,9 +104,8 @@ pub(crate) fn start<A: Application>(
             policy: RetentionPolicy::new(released_height, floor),
             acknowledgements: BTreeMap::new(),
             reports: BTreeMap::new(),
-            report_extensions: BTreeMap::new(),
             is_full: false,
-            coverage: Coverage::from_records(records, floor),
+            coverage: Coverage::from_records(records),
             covered_height: 0,
             floor,
             has_gap: false,
@@ -174,8 +172,6 @@ struct HistoryKeeper<A: Application> {
     /// The latest one of each archiver.
     acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
     reports: BTreeMap<NodeId, ReceivedReport>,
-    /// What each peer has sent ahead of its next report.
-    report_extensions: BTreeMap<NodeId, FloorHeights>,
     is_full: bool,
     coverage: Coverage,
     /// See [`StorageReport::covered_height`].
@@ -281,9 +277,6 @@ impl<A: Application> HistoryKeeper<A> {
 
     fn handle_report(&mut self, origin: NodeId, bytes: &[u8]) {
         let Ok(report) = decode::<StorageReport>(bytes) else {
-            if let Ok(ReportExtension::FloorHeights(heights)) = decode(bytes) {
-                self.report_extensions.insert(origin, heights);
-            }
             return;
         };
         let min_height = (self.process.master.get_state().height).saturating_sub(MAX_LAG_BLOCKS);
@@ -297,7 +290,6 @@ impl<A: Application> HistoryKeeper<A> {
             origin,
             ReceivedReport {
                 report,
-                floor_heights: self.report_extensions.remove(&origin),
                 state,
                 expires_at_us,
             },
@@ -327,15 +319,12 @@ impl<A: Application> HistoryKeeper<A> {
                 false => 0,
             },
             has_gap: self.has_gap,
-            floor_height: (has_floors && !self.has_gap).then_some(self.floor.master_height),
+            floor_heights: (self.shards.keys())
+                .filter(|id| has_floors && !self.gap_shards.contains(**id))
+                .map(|id| (*id, self.coverage.get_floor_height(*id)))
+                .collect(),
         };
-        let floor_heights = (self.shards.keys())
-            .filter(|id| has_floors && !self.gap_shards.contains(**id))
-            .map(|id| (*id, self.coverage.get_floor_height(*id)));
-        let extension = ReportExtension::FloorHeights(floor_heights.collect());
-        for message in [encode(&extension), encode(&report)] {
-            (self.process.network).send(recipient, Channel::Storage, message.into());
-        }
+        (self.process.network).send(recipient, Channel::Storage, encode(&report).into());
     }
 
     async fn update_retention(&mut self) {
@@ -503,10 +492,8 @@ impl<A: Application> HistoryKeeper<A> {
             .filter(|received| received.report.is_current);
         let is_joining = !verifiers.contains_key(&self.process.network.local_id());
         let min_report_count = (compute_quorum(verifiers.len()) - 1).max(is_joining.into());
-        let get_floor_height = |received: &ReceivedReport| match &received.floor_heights {
-            Some(heights) => heights.get(&shard.id).copied(),
-            None => received.report.floor_height,
-        };
+        let get_floor_height =
+            |received: &ReceivedReport| received.report.floor_heights.get(&shard.id).copied();
         (reports.clone().count() >= min_report_count)
             .then(|| reports.filter_map(get_floor_height).collect())
     }

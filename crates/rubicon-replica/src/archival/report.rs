@@ -1,4 +1,4 @@
-//! The messages of [`Channel::Storage`](rubicon_network::Channel::Storage).
+//! The message of [`Channel::Storage`](rubicon_network::Channel::Storage).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -13,15 +13,7 @@ pub(super) struct StorageReport {
     pub covered_height: u64,
     /// Whether the sender needs its peers' reports for a repair.
     pub has_gap: bool,
-    /// The sender keeps every block above this master height. `None` if it has a gap or has given some up.
-    pub floor_height: Option<u64>,
-}
-
-/// Precedes a [`StorageReport`], and replaces its `floor_height` by one for each shard.
-#[derive(BorshSerialize, BorshDeserialize)]
-#[borsh(use_discriminant = true)]
-#[repr(u8)]
-pub(super) enum ReportExtension {
-    /// It omits a shard that has a gap. No `StorageReport` starts with this tag, so release 0.5.0 ignores it.
-    FloorHeights(FloorHeights) = 2,
+    /// The sender keeps every block of a shard above its master height. It omits a shard that has a
+    /// gap, and every shard if it has given blocks up.
+    pub floor_heights: FloorHeights,
 }

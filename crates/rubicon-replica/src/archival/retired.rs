@@ -1,11 +1,7 @@
 //! The blocks in the stores that recoveries have retired. The archive may lack them, and only
 //! `recover apply` copies them to the new store.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, BTreeSet},
-    sync::Arc,
-};
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_master::FinalMasterBlock;
@@ -60,20 +56,11 @@ impl RetiredHistory {
         }
         locations.sort_by_key(|(height, ..)| Reverse(*height));
         let finality = process.master.finality();
-        let mut kept_hashes =
-            BTreeSet::from_iter(finality.iter_epochs().map(|epoch| epoch.parent_hash));
         for (height, store, location) in locations {
             let Some(block) = rubicon_consensus::read_stored_block(&store, location).await else {
                 continue;
             };
-            // Without a branch tag, only the parent hashes exclude a fork that the recovery did not see.
-            let summary = block.block.summarize();
-            let has_branch_tag = (finality.get_epoch(summary.epoch))
-                .is_some_and(|epoch| epoch.config.has_v4_rules());
-            if !finality.is_dropped(&summary)
-                && (kept_hashes.contains(&summary.hash()) || has_branch_tag)
-            {
-                kept_hashes.insert(summary.parent_hash);
+            if !finality.is_dropped(&block.block.summarize()) {
                 history.master_blocks.insert(height, (store, location));
             }
         }

@@ -1,13 +1,10 @@
 //! Catching up through a link with a low rate or a long round trip.
 
-use bytes::Bytes;
-use rubicon_replica::protocol::Request;
 use rubicon_simulation::{ChainParameters, Cluster, MemberChange, Traffic, run_scenario};
 use rubicon_types::{Address, Hash, NodeId};
 
 use crate::{
     DESTINATION, SOURCE,
-    byzantine::decode_request,
     slow_restarts::{measure_resumption, set_round_trip},
     sync::execute_largest_payments,
     warm_up,
@@ -151,17 +148,6 @@ async fn catch_up_at_a_distance(cluster: &Cluster, traffic: Traffic, round_trip_
 fn distant_verifier_downloads_55_busy_blocks_within_six_round_trips() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         catch_up_at_a_distance(cluster, create_heavy_traffic(), 6).await;
-    });
-}
-
-#[test]
-fn distant_verifier_catches_up_from_peers_that_serve_only_single_blocks() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.set_filter(|delivery| match decode_request(&delivery) {
-            Some(Request::Blocks { .. } | Request::MasterBlocks { .. }) => Some(Bytes::new()),
-            _ => Some(delivery.payload),
-        });
-        catch_up_at_a_distance(cluster, Traffic::default(), 20).await;
     });
 }
 

@@ -28,12 +28,14 @@ fn false_floor_does_not_block_the_readiness_of_a_new_disk() {
         let (wiped, faulty) = (validators[0], validators[1]);
         cluster.inject_fault(&[wiped], Fault::WipeDisk, 100).await;
         wait_until_ready(cluster, wiped, 30_000).await;
+        let shard_count = cluster.chain.genesis.shard_count();
         cluster.set_filter(move |delivery| {
             if (delivery.origin, delivery.channel) == (faulty, Channel::Storage) {
-                // The faulty verifier withholds the message with its per-shard floors.
-                let (other_fields, _floor_height) =
-                    decode::<([u8; 11], Option<u64>)>(&delivery.payload).ok()?;
-                return Some(encode(&(other_fields, Some(0u64))).into());
+                let (other_fields, _floor_heights) =
+                    decode::<([u8; 11], Vec<(u8, u64)>)>(&delivery.payload).unwrap();
+                let shards = 0..shard_count;
+                let floor_heights = Vec::from_iter(shards.map(|shard| (shard, 0u64)));
+                return Some(encode(&(other_fields, floor_heights)).into());
             }
             Some(delivery.payload)
         });

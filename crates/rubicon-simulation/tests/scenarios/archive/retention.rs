@@ -481,9 +481,7 @@ fn first_scrub_after_a_peer_is_full_delays_its_pruning_but_not_admission() {
         // No report from after a scrub arrives, as if the scrubs were slow.
         let mut first_reports = std::collections::BTreeMap::new();
         cluster.set_filter(move |delivery| {
-            let is_report = delivery.channel == Channel::Storage
-                && delivery.origin != full
-                && decode::<([u8; 11], Option<u64>)>(&delivery.payload).is_ok();
+            let is_report = delivery.channel == Channel::Storage && delivery.origin != full;
             if !is_report {
                 return Some(delivery.payload);
             }

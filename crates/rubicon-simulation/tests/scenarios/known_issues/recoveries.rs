@@ -7,7 +7,7 @@ use rubicon_types::{ResendRule, StartReason};
 use crate::{SOURCE, epochs::restart_in_next_epoch, mock_collator::MockCollator};
 
 /// suspected-5: only an owner's admission applies the resend rules of a recovery. The mock owner
-/// ignores them, as one of release 0.5.0 does.
+/// ignores them.
 #[test]
 #[should_panic(expected = "verifiers vote for a payment that a recovery has made void")]
 fn verifiers_refuse_a_payment_that_a_recovery_made_void() {
