@@ -8,11 +8,11 @@ seconds=${1:-600}
 targets=${*:-$(cargo fuzz list)}
 
 cargo run --locked --example write_fuzz_seeds -- fuzz/corpus
-mkdir -p fuzz/corpus/v1 fuzz/artifacts
+mkdir -p fuzz/corpus/v1 fuzz/corpus/legacy_data fuzz/artifacts
 tar -xzf crates/rubicon/tests/fixtures/chain-0.3.0.tar.gz -C fuzz/corpus/v1
 cp fuzz/corpus/v1/proofs/* fuzz/corpus/evidence
 cp fuzz/corpus/v1/chain/genesis.json fuzz/corpus/master_data
-cp fuzz/corpus/v1/chain/genesis_state/* fuzz/corpus/shard_data
+cp fuzz/corpus/v1/chain/genesis_state/* fuzz/corpus/legacy_data
 
 # The targets use the dependency versions of the main workspace.
 cp Cargo.lock fuzz
