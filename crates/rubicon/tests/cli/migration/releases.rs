@@ -7,7 +7,7 @@ use serde_json::Value;
 
 use super::{Fixture, assert_extends};
 use crate::common::{
-    Devnet,
+    Devnet, create_command,
     parquet_rows::{export_rows, read_rows},
     parse_json, run_command,
 };
@@ -26,6 +26,26 @@ test_releases! {
     devnet_opens_release_0_4_0: "0.4.0",
     devnet_opens_release_0_5_0: "0.5.0",
     devnet_opens_release_0_6_0: "0.6.0",
+}
+
+/// The chain has run under releases 0.3.0, 0.5.0 and 0.6.0, and a recovery has dropped a payment.
+#[test]
+fn devnet_opens_a_recovered_chain_of_versions_1_to_4() {
+    let fixture = Fixture::unpack_file("chain-long.tar.xz");
+    let devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_cursors();
+    fixture.check_stored_claims();
+    let verify = "verify dropped_receipt.json --genesis chain/genesis.json";
+    run_command(fixture.directory(), verify);
+    let verify = format!("{verify} --checkpoint new_checkpoint.json");
+    let output = create_command(fixture.directory(), &verify).output();
+    let error = String::from_utf8(output.unwrap().stderr).unwrap();
+    assert!(error.contains("dropped"), "{error}");
+    fixture.check_new_payment("1006007");
+    assert!(devnet.stop(Signal::TERM));
+    fixture.check_parquet_export();
 }
 
 fn check_release(release: &str) {
