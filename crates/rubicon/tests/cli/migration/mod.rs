@@ -7,7 +7,7 @@ mod recovery;
 mod releases;
 mod upgrade_plans;
 
-use std::{fs, path::Path, process::Command, time::Duration};
+use std::{fs, net::UdpSocket, path::Path, process::Command, time::Duration};
 
 use crate::common::{
     create_command, parquet_rows::export_rows, parse_json, run_command, wait_until,
@@ -29,7 +29,7 @@ struct Fixture {
     expected: Value,
     /// The epoch of the genesis.
     epoch: u32,
-    _ports: Option<PortReservations>,
+    _ports: Option<(PortReservations, UdpSocket)>,
 }
 
 impl Fixture {
@@ -51,7 +51,7 @@ impl Fixture {
         let ports = deployment.topology.get_membership().map(|_| {
             let nodes = Vec::from_iter(deployment.topology.iter_all().map(|(node, ..)| node));
             rubicon_deploy::confirm_start(&deployment, &nodes).unwrap();
-            move_ports(&deployment)
+            (move_ports(&deployment), lock_joined_ports())
         });
         Self {
             epoch: deployment.genesis.config.epoch,
@@ -253,6 +253,18 @@ impl Fixture {
         ));
         let account = parse_json(&self.run_client(&format!("balance {payee} --json")));
         assert_eq!(account["balance"], expected_balance);
+    }
+}
+
+/// Waits until no other test uses the ports of the joined host, which are the same in each fixture.
+fn lock_joined_ports() -> UdpSocket {
+    loop {
+        match UdpSocket::bind("127.0.0.1:13800") {
+            Err(error) if error.kind() == std::io::ErrorKind::AddrInUse => {
+                std::thread::sleep(Duration::from_millis(100));
+            }
+            result => return result.unwrap(),
+        }
     }
 }
 
