@@ -46,10 +46,11 @@ pub(crate) struct AdmissionPipeline<A: Application> {
 impl<A: Application> AdmissionPipeline<A> {
     pub fn new(context: Arc<AdmissionContext<A>>, mempool: Arc<SharedMempool<A>>) -> Self {
         let iter_starts = || context.master.finality().iter_starts_after(0);
-        let rules = iter_starts().flat_map(|approved| approved.start.iter_resend_rules());
+        let rules =
+            iter_starts().flat_map(|approved| approved.start.recovery.resend_rules.iter().copied());
         let expiries = iter_starts().map(|approved| {
-            let ranges = approved.start.iter_refused_expiries().collect();
-            (ranges, approved.start.get_sender_filter())
+            let ranges = approved.start.recovery.iter_refused_expiries().collect();
+            (ranges, approved.start.recovery.sender_filter.clone())
         });
         Self {
             resend_rules: ResendRules::new(rules, expiries.collect()),

@@ -52,7 +52,7 @@ impl ArchiveProgress {
                 let kept_height = self.master_height.min(start.parent_height);
                 // The block at `parent_height` is not among `dropped_blocks`, but may be dropped.
                 self.master_height =
-                    kept_height.saturating_sub(start.get_abandoned_blocks().len() as u64 + 1);
+                    kept_height.saturating_sub(start.dropped_blocks.len() as u64 + 1);
                 (self.epoch, self.master_hash) = (start.config.epoch, None);
                 self.shards
                     .values_mut()

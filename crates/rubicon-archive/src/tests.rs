@@ -144,6 +144,7 @@ fn create_recovery(
         parent_height: parent.block.block.height,
         parent_hash: parent.block.block.hash(),
         dropped_blocks,
+        recovery: Default::default(),
         upgrade: None,
     }
 }

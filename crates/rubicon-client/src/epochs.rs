@@ -125,7 +125,7 @@ async fn add_server_starts(
 ) -> Result<(), EpochError> {
     for approved in starts {
         if sources.len() > 1
-            && approved.start.get_knowledge().is_some()
+            && approved.start.recovery.knowledge.is_some()
             && verifier.finality().is_signed_successor(approved)
         {
             let observe_state = async |source: &Arc<Server>| {

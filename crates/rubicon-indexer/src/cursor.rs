@@ -204,7 +204,7 @@ impl Reader<'_> {
                 _ => !(tip.expired_height > 0 && tip.gaps[0].last_height > start.parent_height),
             };
             // A start does not say where an abandoned branch began.
-            if is_ambiguous || !start.get_abandoned_blocks().is_empty() {
+            if is_ambiguous || !start.dropped_blocks.is_empty() {
                 return Ok(true);
             }
         }

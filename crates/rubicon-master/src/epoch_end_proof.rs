@@ -54,6 +54,7 @@ pub fn create_reconfiguration_start(
             parent_height: summary.height,
             parent_hash: summary.hash(),
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         },
         approvals: Vec::new(),
@@ -93,7 +94,7 @@ pub(crate) fn verify_start_signatures(
                     }| {
         (start.previous_id, summary.epoch) == (previous.id, previous.number())
             && (start.parent_height, start.parent_hash) == (summary.height, summary.hash())
-            && start.dropped_blocks.is_empty()
+            && start.count_entries() == 0
             && approved.approvals.is_empty()
             && summary.evidence_hash == hash_epoch_end(signatures_hash, &start.config)
             && matches!(finalization.subject, VoteSubject::Finalize(proposal) if proposal.block_hash == start.parent_hash)

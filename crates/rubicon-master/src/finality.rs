@@ -315,7 +315,8 @@ impl FinalityVerifier {
         self.is_abandoned(summary)
             && !self.is_retired(summary.epoch)
             && (starts.filter(|start| start.reason == StartReason::Recovery)).all(|start| {
-                (start.get_knowledge()).is_some_and(|known| known.known_until_ms < summary.time_ms)
+                (start.recovery.knowledge)
+                    .is_some_and(|known| known.known_until_ms < summary.time_ms)
             })
     }
 
@@ -434,17 +435,16 @@ impl FinalityVerifier {
         }
         summary.height > start.parent_height
             || (summary.height == start.parent_height && summary.hash() != start.parent_hash)
-            || (start.iter_ancestor_times()).any(|(height, time_ms)| {
+            || (start.recovery.ancestor_times.iter().copied()).any(|(height, time_ms)| {
                 height.cmp(&summary.height) != time_ms.cmp(&summary.time_ms)
             })
-            || (!start.get_abandoned_blocks().is_empty()
-                && start.dropped_blocks.binary_search(&summary.hash()).is_ok())
+            || start.dropped_blocks.binary_search(&summary.hash()).is_ok()
             || self.has_other_branch_tag(start, summary)
     }
 
     /// Whether the block follows another resumption than the kept chain of `start` has at its height.
     fn has_other_branch_tag(&self, start: &EpochStart, summary: &BlockSummary) -> bool {
-        let resumptions = start.iter_resumptions();
+        let resumptions = start.recovery.resumptions.iter().copied();
         let Some((_, time_ms)) = resumptions
             .take_while(|(height, _)| *height <= summary.height)
             .last()

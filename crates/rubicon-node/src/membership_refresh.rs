@@ -122,6 +122,7 @@ pub(crate) mod tests {
             parent_height: previous.parent_height + PARENT_HEIGHT,
             parent_hash: Hash::ZERO,
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         };
         let approvals = vec![start.approve(0, signer)];

@@ -1,7 +1,6 @@
 //! Checking a plan on an operator's own machine, and signing it.
 
 use std::{
-    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -79,13 +78,14 @@ pub(crate) fn reuse_nonce(deployment: &Deployment, start: &mut EpochStart) -> Re
     let path = get_signed_start_path(deployment, start.config.epoch);
     if path.exists() {
         let earlier: EpochStart = files::read_json(&path)?;
-        if let Some(nonce) = earlier.get_nonce() {
-            start.set_nonce(nonce);
+        if let Some(nonce) = earlier.recovery.nonce {
+            start.recovery.nonce = Some(nonce);
         }
-        if let (Some(earlier), Some(current)) = (earlier.get_knowledge(), start.get_knowledge())
+        if let (Some(earlier), Some(current)) =
+            (earlier.recovery.knowledge, start.recovery.knowledge)
             && earlier.known_until_ms == current.known_until_ms
         {
-            start.set_knowledge(earlier);
+            start.recovery.knowledge = Some(earlier);
         }
     }
     files::write_json(&path, start)
@@ -98,33 +98,29 @@ async fn check_ancestry(
     state: &MasterState,
 ) -> Result<()> {
     let outage_times = state.outages.select_ancestor_times(&[]);
-    for (height, time_ms) in start.iter_ancestor_times() {
+    for (height, time_ms) in start.recovery.ancestor_times.iter().copied() {
         ensure!(
             outage_times.contains(&(height, time_ms))
                 || (kept.read_summary(height).await?)
                     .is_some_and(|summary| summary.time_ms == time_ms),
-            "the plan's dropped_blocks gives master block {height} the time_ms {time_ms}, which the kept branch does not show"
+            "the plan's recovery gives master block {height} the time_ms {time_ms}, which the kept branch does not show"
         );
     }
     let (resumptions, expected) = (
-        Vec::from_iter(start.iter_resumptions()),
+        Vec::from_iter(start.recovery.resumptions.iter().copied()),
         list_resumptions(state),
     );
     ensure!(
         resumptions == expected,
-        "the plan's dropped_blocks has the resumptions {resumptions:?}; expected {expected:?}"
+        "the plan's recovery has the resumptions {resumptions:?}; expected {expected:?}"
     );
-    // Release 0.5.0 writes none of these entries, and cannot recover a chain of protocol version 4.
-    let has_entries = start.get_abandoned_blocks().len() < start.dropped_blocks.len();
-    if has_entries || start.config.has_v4_rules() {
-        let times = BTreeSet::from_iter(start.iter_ancestor_times());
-        ensure!(
-            start.get_nonce().is_some()
-                && start.get_payments_hash().is_some()
-                && times.is_superset(&outage_times),
-            "the plan's dropped_blocks lacks its nonce, its payments hash or the time of an outage; propose it again"
-        );
-    }
+    let terms = &start.recovery;
+    ensure!(
+        terms.nonce.is_some()
+            && terms.payments_hash.is_some()
+            && terms.ancestor_times.is_superset(&outage_times),
+        "the plan's recovery lacks its nonce, its payments hash or the time of an outage; propose it again"
+    );
     Ok(())
 }
 

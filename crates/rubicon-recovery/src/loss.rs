@@ -9,14 +9,14 @@ use anyhow::{Result, ensure};
 use rubicon_master::{
     BlockSummary, FinalityProof, FinalityVerifier, MAX_ANCESTOR_TIMES, MAX_OUTAGES,
 };
-use rubicon_types::{EpochStart, Hash, Header, MAX_DROPPED_BLOCKS, ShardId};
+use rubicon_types::{EpochStart, Hash, Header, MAX_START_ENTRIES, ShardId};
 use serde::Serialize;
 
 use crate::resend_rules::MAX_REFUSED_RANGES;
 
 /// The other entries are the ancestor times, the resumptions, the refused expiries, the nonce, the payments hash and the signers' knowledge.
 const MAX_ABANDONED_BLOCKS: usize =
-    MAX_DROPPED_BLOCKS - MAX_ANCESTOR_TIMES - MAX_OUTAGES - MAX_REFUSED_RANGES - 3;
+    MAX_START_ENTRIES - MAX_ANCESTOR_TIMES - MAX_OUTAGES - MAX_REFUSED_RANGES - 3;
 pub(crate) const MISSING_SOURCE_HINT: &str = "send this machine's data directories to the proposer";
 
 /// Whether the block was final, and an earlier recovery, such as a drill, has dropped it unknowingly.
@@ -163,7 +163,7 @@ impl DroppedHistory {
     /// Fails unless `start` lists exactly the abandoned blocks.
     pub fn check_start(&self, start: &EpochStart) -> Result<()> {
         let known = BTreeSet::from_iter(self.blocks.iter().filter_map(|block| block.hash));
-        for hash in start.get_abandoned_blocks() {
+        for hash in &start.dropped_blocks {
             ensure!(
                 known.contains(hash),
                 "the plan's dropped_blocks lists {hash}, which no source shows on an abandoned branch; add a data directory of each branch with --disk, or the archive"

@@ -43,7 +43,7 @@ pub(crate) fn hash_payments(plan_directory: &Path) -> Result<u128> {
 impl Plan {
     /// Fails if the list differs from the one that the start names. A plan of release 0.5.0 names none.
     pub(crate) fn check_payments_hash(&self) -> Result<()> {
-        if let Some(expected) = self.start.get_payments_hash() {
+        if let Some(expected) = self.start.recovery.payments_hash {
             let actual = hash_payments(&self.directory)?;
             ensure!(
                 actual == expected,
@@ -112,17 +112,17 @@ impl DroppedHistory {
                 );
             }
         }
-        for ResendRule { id, .. } in start.iter_resend_rules() {
+        for ResendRule { id, .. } in &start.recovery.resend_rules {
             ensure!(
-                list.short_ids.contains(&id),
-                "the plan's dropped_blocks restricts a payment whose id starts with {id:016x}, which {} does not list",
+                list.short_ids.contains(id),
+                "the plan's recovery restricts a payment whose id starts with {id:016x}, which {} does not list",
                 path.display()
             );
         }
-        for range in start.iter_refused_expiries() {
+        for range in start.recovery.iter_refused_expiries() {
             ensure!(
                 list.expiries_ms.contains(range.start()) && list.expiries_ms.contains(range.end()),
-                "the plan's dropped_blocks refuses the expiries {range:?}, which {} does not list",
+                "the plan's recovery refuses the expiries {range:?}, which {} does not list",
                 path.display()
             );
         }

@@ -125,12 +125,13 @@ impl Plan {
             .write_payments(candidate.branch.sources, &partial_directory)
             .await?;
         let mut start = create_start(finality, candidate);
-        start.set_ancestor_times(candidate.state.outages.select_ancestor_times(&ancestors));
-        start.set_resumptions(list_resumptions(&candidate.state));
-        start.set_payments_hash(hash_payments(&partial_directory)?);
-        start.set_nonce(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
+        start.recovery.ancestor_times = candidate.state.outages.select_ancestor_times(&ancestors);
+        start.recovery.resumptions = list_resumptions(&candidate.state).into_iter().collect();
+        start.recovery.payments_hash = Some(hash_payments(&partial_directory)?);
+        start.recovery.nonce =
+            Some(u128::from(runtime.random_u64()) << 64 | u128::from(runtime.random_u64()));
         let known_until_ms = survey.report.known_until_ms.unwrap_or(0);
-        start.set_knowledge(SignerKnowledge {
+        start.recovery.knowledge = Some(SignerKnowledge {
             known_until_ms,
             proposed_at_ms: known_until_ms.max(runtime.read_wall_clock_us() / 1000),
         });
@@ -336,6 +337,7 @@ fn create_start(
         parent_height: state.height,
         parent_hash: state.block_hash,
         dropped_blocks: dropped.list_abandoned_hashes(),
+        recovery: Default::default(),
         upgrade: None,
     }
 }

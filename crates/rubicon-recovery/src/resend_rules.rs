@@ -12,7 +12,7 @@ use std::{
 };
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
-use rubicon_types::{EpochStart, MAX_DROPPED_BLOCKS, ResendRule, SenderFilter};
+use rubicon_types::{EpochStart, MAX_START_ENTRIES, ResendRule, SenderFilter};
 
 /// The maximum number of expiry ranges that replace the rules which do not fit.
 pub(crate) const MAX_REFUSED_RANGES: usize = 64;
@@ -39,7 +39,7 @@ pub(crate) fn add_resend_rules(
     let mut rules = list_rules(externals);
     rules.retain(|(expires_at_ms, _)| *expires_at_ms >= parent_time_ms);
     rules.sort_by_key(|&(expires_at_ms, rule)| (Reverse(expires_at_ms), rule));
-    let capacity = MAX_DROPPED_BLOCKS - MAX_REFUSED_RANGES - start.dropped_blocks.len();
+    let capacity = MAX_START_ENTRIES - MAX_REFUSED_RANGES - start.count_entries();
     let (mut sender_word_count, mut id_word_count) = (0, 0);
     if rules.len() > capacity {
         let sender_count =
@@ -57,10 +57,13 @@ pub(crate) fn add_resend_rules(
         refused.clone().map(|summary| summary.sender),
     );
     filter.set_ids(id_word_count, refused.map(|summary| summary.id));
-    start.set_sender_filter(filter);
-    start.set_resend_rules(listed.iter().map(|(_, rule)| *rule));
+    start.recovery.sender_filter = filter;
+    start.recovery.resend_rules = listed.iter().map(|(_, rule)| *rule).collect();
     let times_ms = excess.iter().rev().map(|(expires_at_ms, _)| *expires_at_ms);
-    start.set_refused_expiries(cover_times(times_ms.collect()));
+    start.recovery.refused_expiries = cover_times(times_ms.collect())
+        .into_iter()
+        .map(RangeInclusive::into_inner)
+        .collect();
 }
 
 /// The ranges that contain the ascending `times_ms`, and the fewest other times.
@@ -128,6 +131,7 @@ mod tests {
             parent_height: 1,
             parent_hash: Hash::ZERO,
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         };
         add_resend_rules(&mut start, externals.collect(), 0);
@@ -144,8 +148,8 @@ mod tests {
             expires_at_ms: 1,
         };
         let start = create_start(&Vec::from_iter((0..dropped_count).map(create_summary)));
-        assert!(start.iter_refused_expiries().eq([1..=1]));
-        let filter = start.get_sender_filter();
+        assert!(start.recovery.iter_refused_expiries().eq([1..=1]));
+        let filter = start.recovery.sender_filter.clone();
         ((dropped_count..dropped_count + 1_000).map(create_summary))
             .filter(|summary| filter.contains_external(&summary.sender, &summary.id))
             .count()
@@ -180,9 +184,16 @@ mod tests {
             expires_at_ms: index % 2 * DAY_MS + index / 2,
         }));
         let start = create_start(&summaries);
-        assert!(start.dropped_blocks.len() <= MAX_DROPPED_BLOCKS);
-        let rules = BTreeMap::from_iter(start.iter_resend_rules().map(|rule| (rule.id, rule)));
-        let filter = start.get_sender_filter();
+        assert!(start.count_entries() <= MAX_START_ENTRIES);
+        let rules = BTreeMap::from_iter(
+            start
+                .recovery
+                .resend_rules
+                .iter()
+                .copied()
+                .map(|rule| (rule.id, rule)),
+        );
+        let filter = start.recovery.sender_filter.clone();
         let others = (2_000..3_000).map(create_sender);
         assert!(
             others
@@ -190,8 +201,9 @@ mod tests {
                 .count()
                 <= 5
         );
-        let is_refused =
-            |time_ms| (start.iter_refused_expiries()).any(|range| range.contains(&time_ms));
+        let is_refused = |time_ms| {
+            (start.recovery.iter_refused_expiries()).any(|range| range.contains(&time_ms))
+        };
         assert!(summaries.iter().all(|summary| {
             rules.contains_key(&ResendRule::shorten_id(&summary.id))
                 || (is_refused(summary.expires_at_ms)

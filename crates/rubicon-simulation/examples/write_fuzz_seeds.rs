@@ -86,6 +86,7 @@ impl Corpus {
             parent_height: state.height,
             parent_hash: state.block_hash,
             dropped_blocks: vec![Hash::ZERO],
+            recovery: Default::default(),
             upgrade: None,
         };
         let approvals = (0..)

@@ -9,15 +9,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Approval, BaseConfig, EpochConfig, Hash, SecretKey, approval::ApprovalSubject, compute_quorum,
-    get_rules_version, is_old_version,
+    Approval, BaseConfig, EpochConfig, Hash, RecoveryTerms, SecretKey, approval::ApprovalSubject,
+    compute_quorum, get_rules_version, is_old_version, stored_start::StoredStart,
 };
 
 const APPROVAL_NAMESPACE: &[u8] = b"rubicon/epoch-approval";
 const PENDING_APPROVAL_NAMESPACE: &[u8] = b"rubicon/pending-epoch-approval";
 
-/// The maximum length of [`EpochStart::dropped_blocks`].
-pub const MAX_DROPPED_BLOCKS: usize = 4096;
+/// The maximum of [`EpochStart::count_entries`].
+pub const MAX_START_ENTRIES: usize = 4096;
 
 /// A run of master blocks under one [`EpochConfig`]. Cheap to clone.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -92,7 +92,7 @@ pub struct StateRoots {
 
 /// Ends an epoch at a master block, and defines the next epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(try_from = "StoredStart", into = "StoredStart")]
 pub struct EpochStart {
     /// The [`Epoch::id`] of the epoch that ends.
     pub previous_id: Hash,
@@ -105,57 +105,12 @@ pub struct EpochStart {
     /// The hash of that block, or the chain id at height 0.
     pub parent_hash: Hash,
     /// The hashes, ascending, of known finalized master blocks below `parent_height` that are not
-    /// ancestors of the parent. A recovery also has its [nonce](Self::set_nonce), [knowledge](Self::set_knowledge),
-    /// [payments hash](Self::set_payments_hash), [ancestor times](Self::set_ancestor_times),
-    /// [resend rules](Self::set_resend_rules), [refused expiries](Self::set_refused_expiries)
-    /// and [resumptions](Self::set_resumptions) here.
+    /// ancestors of the parent.
     pub dropped_blocks: Vec<Hash>,
-    /// Present, and encoded, only with [`StartReason::Upgrade`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// What else a recovery drops and restricts.
+    pub recovery: RecoveryTerms,
+    /// Present only with [`StartReason::Upgrade`].
     pub upgrade: Option<Upgrade>,
-}
-
-impl BorshSerialize for EpochStart {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self {
-            previous_id,
-            reason,
-            config,
-            parent_height,
-            parent_hash,
-            dropped_blocks,
-            upgrade,
-        } = self;
-        let fields = (
-            previous_id,
-            reason,
-            config,
-            parent_height,
-            parent_hash,
-            dropped_blocks,
-        );
-        borsh::to_writer(&mut *writer, &fields)?;
-        (upgrade.iter()).try_for_each(|upgrade| borsh::to_writer(&mut *writer, upgrade))
-    }
-}
-
-impl BorshDeserialize for EpochStart {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (previous_id, reason, config, parent_height, parent_hash, dropped_blocks) =
-            BorshDeserialize::deserialize_reader(reader)?;
-        let upgrade = (reason == StartReason::Upgrade)
-            .then(|| Upgrade::deserialize_reader(reader))
-            .transpose()?;
-        Ok(Self {
-            previous_id,
-            reason,
-            config,
-            parent_height,
-            parent_hash,
-            dropped_blocks,
-            upgrade,
-        })
-    }
 }
 
 /// An [`EpochStart`] with the signatures of a quorum.
@@ -207,6 +162,11 @@ impl EpochStart {
     /// The id of the new epoch. It commits to every field, and so to all earlier epochs.
     pub fn hash(&self) -> Hash {
         Hash::of_value("rubicon/epoch-start", self)
+    }
+
+    /// The number of `dropped_blocks`, and of values in `recovery`.
+    pub fn count_entries(&self) -> usize {
+        self.dropped_blocks.len() + self.recovery.count_entries()
     }
 
     /// The new epoch.
@@ -293,9 +253,9 @@ impl EpochStart {
                 previous.config.shards.len()
             ));
         }
-        if self.dropped_blocks.len() > MAX_DROPPED_BLOCKS || !self.dropped_blocks.is_sorted() {
+        if self.count_entries() > MAX_START_ENTRIES || !self.dropped_blocks.is_sorted() {
             return fail(format!(
-                "dropped_blocks must have at most {MAX_DROPPED_BLOCKS} hashes, in ascending order"
+                "dropped_blocks must be ascending, and have at most {MAX_START_ENTRIES} entries together with recovery"
             ));
         }
         (self.config.money.validate_change(&previous.config.money))
@@ -327,9 +287,9 @@ impl EpochStart {
             Some(upgrade)
                 if upgrade.base_height <= self.parent_height
                     || upgrade.state_roots.len() != self.config.shards.len()
-                    || !self.dropped_blocks.is_empty() =>
+                    || self.count_entries() > 0 =>
             {
-                Err("an upgrade needs a base above its parent, one entry of state_roots per shard, and no dropped_blocks".into())
+                Err("an upgrade needs a base above its parent, one entry of state_roots per shard, and neither dropped_blocks nor recovery".into())
             }
             _ => Ok(()),
         }

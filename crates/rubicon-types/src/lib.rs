@@ -30,13 +30,14 @@ mod money;
 mod monotonic;
 mod outcome_leaf;
 mod position;
-mod recovery_entries;
+mod recovery_terms;
 mod revision;
 mod settlement;
 mod shard;
 mod signature_hints;
 mod slice;
 pub mod state_tree;
+mod stored_start;
 mod topology;
 mod trace;
 pub mod v1;
@@ -53,7 +54,7 @@ pub use bounce::{Bounce, BounceList, BounceProof};
 pub use checkpoint::Checkpoint;
 pub use encoding::{ByteReader, DecodeError, decode, encode};
 pub use epoch::{
-    ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_DROPPED_BLOCKS, StartReason, StateRoots,
+    ApprovedEpochStart, Epoch, EpochError, EpochStart, MAX_START_ENTRIES, StartReason, StateRoots,
     Upgrade,
 };
 pub use epoch_change::compute_max_turnover;
@@ -80,7 +81,7 @@ pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, ProgressFilters,
     QueueKey,
 };
-pub use recovery_entries::{BlockCoverage, ResendRule, SenderFilter, SignerKnowledge};
+pub use recovery_terms::{BlockCoverage, RecoveryTerms, ResendRule, SenderFilter, SignerKnowledge};
 pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,

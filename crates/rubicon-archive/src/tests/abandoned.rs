@@ -101,7 +101,7 @@ async fn marker_is_rewound_below_the_blocks_that_ancestor_times_drop() {
         .await)
         .unwrap();
     let mut start = create_recovery(&reader, &kept[8], Vec::new());
-    start.set_ancestor_times([(5, kept[0].block.block.time_ms)]);
+    start.recovery.ancestor_times = [(5, kept[0].block.block.time_ms)].into();
     add_start(&reader, start);
     assert_eq!(reader.read_master_block(5).await, Ok(None));
     (reader

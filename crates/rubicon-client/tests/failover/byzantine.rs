@@ -379,6 +379,7 @@ async fn settled_payment_is_not_debited_while_the_state_precedes_a_recovery() {
         parent_height: LATER_MASTER_HEIGHT + 1,
         parent_hash: Hash::ZERO,
         dropped_blocks: Vec::new(),
+        recovery: Default::default(),
         upgrade: None,
     };
     let approvals = vec![start.approve(0, &get_validator_key())];

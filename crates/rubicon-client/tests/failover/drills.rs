@@ -42,9 +42,10 @@ async fn new_client_takes_a_recovery_unless_a_collator_has_a_later_block() {
             parent_height: 5,
             parent_hash: Hash::ZERO,
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         };
-        start.set_knowledge(SignerKnowledge {
+        start.recovery.knowledge = Some(SignerKnowledge {
             known_until_ms: get_master_time_ms(5),
             proposed_at_ms: get_master_time_ms(proposal_height),
         });

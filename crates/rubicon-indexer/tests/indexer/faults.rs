@@ -216,6 +216,7 @@ pub fn recover_onto(chain: &MockChain, kept: &MockChain, dropped_blocks: Vec<Has
         parent_height: parent.height,
         parent_hash: parent.hash(),
         dropped_blocks,
+        recovery: Default::default(),
         upgrade: None,
     };
     let approvals = vec![start.approve(0, &get_key(VALIDATOR_KEY_INDEX))];

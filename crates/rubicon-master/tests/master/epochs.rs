@@ -35,6 +35,7 @@ fn create_start(previous: &Epoch) -> EpochStart {
         parent_height: PARENT_HEIGHT,
         parent_hash: create_summary(1, PARENT_HEIGHT, 0).hash(),
         dropped_blocks: vec![create_summary(1, 5, 1).hash()],
+        recovery: Default::default(),
         upgrade: None,
     }
 }

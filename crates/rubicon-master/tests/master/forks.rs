@@ -53,7 +53,7 @@ pub fn recover_with_times(verifier: &FinalityVerifier, kept: &[ProvenBlock]) {
     let parent = kept.last().unwrap();
     let outages = &parent.state.as_ref().unwrap().outages;
     start_recovery(verifier, parent, |start| {
-        start.set_ancestor_times(outages.select_ancestor_times(&ancestors))
+        start.recovery.ancestor_times = outages.select_ancestor_times(&ancestors)
     });
 }
 
@@ -61,7 +61,7 @@ pub fn recover_with_times(verifier: &FinalityVerifier, kept: &[ProvenBlock]) {
 pub fn recover_with_resumptions(verifier: &FinalityVerifier, parent: &ProvenBlock) {
     let outages = &parent.state.as_ref().unwrap().outages;
     start_recovery(verifier, parent, |start| {
-        start.set_resumptions(outages.iter_resumptions())
+        start.recovery.resumptions = outages.iter_resumptions().collect()
     });
 }
 
@@ -130,6 +130,7 @@ fn start_recovery(
         parent_height: parent.summary.height,
         parent_hash: parent.summary.hash(),
         dropped_blocks: Vec::new(),
+        recovery: Default::default(),
         upgrade: None,
     };
     edit_start(&mut start);
@@ -283,12 +284,13 @@ fn other_start_proves_no_fork_if_it_is_the_recovery_of_a_drill() {
             parent_height: known.summary.height,
             parent_hash: known.summary.hash(),
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         };
         let approvals = vec![start.approve(0, &create_validator_key(0))];
         (verifier.add_epoch_starts(&[ApprovedEpochStart::new(start, approvals)])).unwrap();
         start_recovery(&drill, &copy[9], |start| {
-            start.set_knowledge(rubicon_types::SignerKnowledge {
+            start.recovery.knowledge = Some(rubicon_types::SignerKnowledge {
                 known_until_ms: 0,
                 proposed_at_ms,
             });

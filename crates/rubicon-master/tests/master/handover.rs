@@ -466,6 +466,7 @@ fn undone_reconfiguration_does_not_end_its_epoch_by_time() {
         parent_height: fork.height,
         parent_hash: fork.hash(),
         dropped_blocks: Vec::new(),
+        recovery: Default::default(),
         upgrade: None,
     };
     let keys = (0..).zip(list_quorum_keys(&verifier));
@@ -626,9 +627,10 @@ fn two_starts_of_one_epoch_are_a_fork_once_the_other_has_a_final_block() {
         parent_height: state.height,
         parent_hash: state.block_hash,
         dropped_blocks: Vec::new(),
+        recovery: Default::default(),
         upgrade: None,
     };
-    start.set_resumptions(state.outages.iter_resumptions());
+    start.recovery.resumptions = state.outages.iter_resumptions().collect();
     let (_, kept, _) = run_branch(replace_validator);
     let keys = list_quorum_keys(&verifier);
     let approvals = Vec::from_iter(

@@ -193,7 +193,7 @@ async fn propose_plan(
 }
 
 fn print_refused_expiries(plan: &Plan) {
-    let ranges = Vec::from_iter(plan.start.iter_refused_expiries());
+    let ranges = Vec::from_iter(plan.start.recovery.iter_refused_expiries());
     if let (Some(first), Some(last)) = (ranges.first(), ranges.last()) {
         println!(
             "the start cannot list every dropped payment, so the chain refuses the others, and may refuse new payments that expire in {} ranges from {} to {}",

@@ -96,6 +96,7 @@ impl<A: Upgradable> Conversion<A> {
             parent_height: chain.end.height,
             parent_hash: chain.end.block_hash,
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: Some(Upgrade {
                 base_height: state.height,
                 base_hash: state.block_hash,

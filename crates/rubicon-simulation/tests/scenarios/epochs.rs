@@ -230,6 +230,7 @@ pub(crate) async fn restart_in_next_epoch(
         parent_height: parent.height,
         parent_hash: parent.block_hash,
         dropped_blocks: Vec::new(),
+        recovery: Default::default(),
         upgrade: None,
     };
     edit_start(&mut start);

@@ -40,6 +40,7 @@ pub fn send_forged_start(restart: Restart) {
             parent_height: 1,
             parent_hash: Hash::of(b"forged parent"),
             dropped_blocks: Vec::new(),
+            recovery: Default::default(),
             upgrade: None,
         };
         let approvals = (0..)

@@ -18,10 +18,11 @@ fn verifiers_refuse_a_payment_that_a_recovery_made_void() {
         let payment = cluster.sign_content(&content, sender);
         restart_in_next_epoch(cluster, |start| {
             start.reason = StartReason::Recovery;
-            start.set_resend_rules([ResendRule {
+            start.recovery.resend_rules = [ResendRule {
                 id: ResendRule::shorten_id(payment.id()),
                 predecessor_id: None,
-            }]);
+            }]
+            .into();
         })
         .await;
         let mock = MockCollator::start(cluster).await;

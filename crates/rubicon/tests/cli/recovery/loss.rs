@@ -132,22 +132,25 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
         fs::write(&plan_path, edited_plan.to_string()).unwrap();
     };
     let mut misdated = start.clone();
-    misdated.set_ancestor_times(
-        start
-            .iter_ancestor_times()
-            .map(|(height, time_ms)| (height, time_ms + 1)),
-    );
+    misdated.recovery.ancestor_times = start
+        .recovery
+        .ancestor_times
+        .iter()
+        .copied()
+        .map(|(height, time_ms)| (height, time_ms + 1))
+        .collect();
     write_start(&misdated);
     chain.assert_refusal(approve, "which the kept branch does not show");
-    // The tag of an entry is its byte 15.
-    for (tag, expected) in [
-        (0, "lacks its"),
-        (1, "lacks its"),
-        (2, "lacks its"),
-        (4, "resumptions"),
-    ] {
+    type Removal = fn(&mut rubicon_types::RecoveryTerms);
+    let removals: [(Removal, &str); 4] = [
+        (|terms| terms.nonce = None, "lacks its"),
+        (|terms| terms.payments_hash = None, "lacks its"),
+        (|terms| terms.ancestor_times.clear(), "lacks its"),
+        (|terms| terms.resumptions.clear(), "resumptions"),
+    ];
+    for (remove_term, expected) in removals {
         let mut incomplete = start.clone();
-        (incomplete.dropped_blocks).retain(|entry| entry.0[..15] != [0; 15] || entry.0[15] != tag);
+        remove_term(&mut incomplete.recovery);
         write_start(&incomplete);
         chain.assert_refusal(approve, expected);
     }
@@ -169,7 +172,7 @@ pub fn check_edited_lists(chain: &Chain, branch: &str) {
     let hash = (list.lines().chain([&*false_line.to_string()])).fold(Hash::ZERO, |hash, line| {
         Hash::of_value("rubicon/dropped-payments", &(hash, line))
     });
-    start.set_payments_hash(u128::from_be_bytes(*hash.0.first_chunk().unwrap()));
+    start.recovery.payments_hash = Some(u128::from_be_bytes(*hash.0.first_chunk().unwrap()));
     write_start(&start);
     let output = chain.run_command(approve);
     assert!(
