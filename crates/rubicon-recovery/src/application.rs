@@ -208,7 +208,7 @@ impl Plan {
     }
 
     /// The record that the process `name` has had a store of the new epoch.
-    fn get_applied_store_path(&self, name: &str) -> PathBuf {
+    pub(crate) fn get_applied_store_path(&self, name: &str) -> PathBuf {
         let file_name = format!("applied-{}-{name}.json", self.start.hash());
         (self.deployment.directory.join(APPROVALS_DIRECTORY)).join(file_name)
     }

@@ -167,6 +167,10 @@ impl Plan {
         options: &SourceOptions,
         drops_final_blocks: bool,
     ) -> Result<(Loss, usize)> {
+        ensure!(
+            !self.previous.config.has_old_version(),
+            "the plan recovers a chain of an earlier release, so that release must approve it"
+        );
         check_stopped(&self.deployment)?;
         let state = self
             .verify_data(&self.open_data(application).await?)

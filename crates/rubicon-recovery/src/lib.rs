@@ -36,6 +36,5 @@ pub use recoverable::Recoverable;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
 pub use upgrade::{
-    UnchangedFormats, Upgradable, UpgradeStatus, abandon_upgrade, find_upgrade_status,
-    upgrade_local_chain,
+    UnchangedFormats, Upgradable, abandon_upgrade, needs_upgrade, upgrade_local_chain,
 };

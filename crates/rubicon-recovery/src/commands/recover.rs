@@ -6,7 +6,7 @@ use anstream::println;
 use anyhow::{Context, Result};
 use rubicon_deploy::Deployment;
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, SecretKey, StartReason};
+use rubicon_types::{Hash, SecretKey, StartReason, is_old_version};
 
 use super::epoch_plan::{ApprovalArguments, StepArguments, print_approval, print_proposal};
 use crate::{BlockReport, Choice, Plan, Recoverable, Report, SourceOptions, Sources, Survey};
@@ -225,6 +225,13 @@ async fn approve_plan(
 }
 
 async fn apply_plan(application: &impl Recoverable, runtime: &Runtime, plan: &Plan) -> Result<()> {
+    if is_old_version(plan.start.config.protocol_version) {
+        plan.apply_old_recovery().await?;
+        println!(
+            "the plan is of an earlier release; run `rubicon upgrade`, which continues from it"
+        );
+        return Ok(());
+    }
     let names = plan.apply(application, runtime).await?;
     for name in names.replaced {
         println!("replaced the data of {name}");

@@ -15,12 +15,13 @@ use anyhow::{Context, Result, ensure};
 use rubicon_deploy::{Deployment, files};
 use rubicon_master::FinalityVerifier;
 use rubicon_store::{FileDisk, OldDisk};
-use rubicon_types::{Approval, SecretKey};
+use rubicon_types::{Approval, SecretKey, is_old_version};
 
 use super::{
     Upgradable, has_upgrade_start,
     old_chain::OldChain,
     old_logs::{OldKind, OldLogs},
+    old_recovery::get_plan_copy_path,
 };
 use crate::{
     Plan,
@@ -172,6 +173,14 @@ impl Plan {
                 epoch.number() > 0 || !logs.has_record(OldKind::MigrationVote),
                 "its migration from 0.3.0 has begun; finish that with the release that began it"
             );
+            // The validator has cast no vote in the epoch of a recovery that it has never entered.
+            let logged = FinalityVerifier::new(genesis);
+            logs.add_epoch_starts(genesis, &logged).ok();
+            if get_plan_copy_path(path, epoch.number()).exists()
+                && logged.latest_epoch().number() < epoch.number()
+            {
+                return Ok(());
+            }
             let is_from_0_3_0 = genesis.config.epoch == 0;
             let is_confirmed = path
                 .join(rubicon_store::Confirmation::Start.file_name())
@@ -192,6 +201,11 @@ impl Plan {
 /// Withdraws the pending approvals of this machine, also from `plan_directory`, and lets the earlier
 /// release open its data directories again. Fails once a validator here has committed.
 pub fn abandon_upgrade(deployment: &Deployment, plan_directory: Option<&Path>) -> Result<()> {
+    ensure!(
+        is_old_version(deployment.genesis.config.protocol_version),
+        "nothing to abandon: the chain began in protocol version {}",
+        deployment.genesis.config.protocol_version
+    );
     let mut disks = Vec::new();
     for config in list_local_replicas(deployment)? {
         if config.data_directory.is_dir() {

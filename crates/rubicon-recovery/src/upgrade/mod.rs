@@ -12,6 +12,7 @@ mod old_chain;
 mod old_epochs;
 mod old_format;
 mod old_logs;
+mod old_recovery;
 mod old_shard;
 
 use std::{
@@ -51,29 +52,12 @@ const OLD_STATE_DIRECTORY: &str = "old_state";
 const ARCHIVE_FAILURE: &str = "cannot complete the archive";
 const SOURCE_ADVICE: &str = "add a copy of another process's data directory with --source";
 
-/// How far the chain in a deployment directory is from the current protocol version.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum UpgradeStatus {
-    /// It needs no upgrade.
-    Current,
-    /// It needs one.
-    Old,
-    /// [`upgrade_local_chain`] was interrupted after a quorum had committed.
-    Committed,
-}
-
-/// Reads the status of the chain on this machine.
-pub fn find_upgrade_status(deployment: &Deployment) -> Result<UpgradeStatus> {
-    if !is_old_version(deployment.genesis.config.protocol_version) {
-        return Ok(UpgradeStatus::Current);
-    }
-    if open_committed_plan(deployment)?.is_some() {
-        return Ok(UpgradeStatus::Committed);
-    }
-    match has_upgrade_start(deployment)? && list_old_directories(deployment)?.is_empty() {
-        true => Ok(UpgradeStatus::Current),
-        false => Ok(UpgradeStatus::Old),
-    }
+/// Whether the chain on this machine is of an earlier release, or its upgrade is incomplete.
+pub fn needs_upgrade(deployment: &Deployment) -> Result<bool> {
+    Ok(is_old_version(deployment.genesis.config.protocol_version)
+        && (open_committed_plan(deployment)?.is_some()
+            || !has_upgrade_start(deployment)?
+            || !list_old_directories(deployment)?.is_empty()))
 }
 
 /// Upgrades a stopped chain whose directory holds the keys of a quorum, or completes such an upgrade.
@@ -169,7 +153,7 @@ impl Plan {
     ) -> Result<Self> {
         let genesis = &deployment.genesis;
         ensure!(
-            find_upgrade_status(deployment)? != UpgradeStatus::Current,
+            needs_upgrade(deployment)?,
             "nothing to upgrade: the chain has protocol version {PROTOCOL_VERSION}"
         );
         ensure!(

@@ -11,7 +11,6 @@ use anyhow::{Context, Result, bail, ensure};
 use rubicon_client::{Client, proto::PaymentStatus};
 use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, SupervisorEvent};
 use rubicon_ledger::PaymentsApplication;
-use rubicon_recovery::UpgradeStatus;
 use rubicon_runtime::RuntimeConfig;
 use rubicon_types::{
     Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key, format_amount,
@@ -107,15 +106,18 @@ pub fn run(arguments: Arguments) -> Result<()> {
 
 /// Converts the chain of an earlier release, with the devnet's validator keys.
 fn upgrade_chain(deployment: &Deployment) -> Result<()> {
-    match rubicon_recovery::find_upgrade_status(deployment)? {
-        UpgradeStatus::Current => return Ok(()),
-        // A validator approves only with a complete directory.
-        UpgradeStatus::Old => rubicon_deploy::confirm_local_start(deployment)?,
-        UpgradeStatus::Committed => {}
+    if !rubicon_recovery::needs_upgrade(deployment)? {
+        return Ok(());
     }
+    // A copied directory approves only if it is confirmed. If that is unsafe, the upgrade decides.
+    let confirmation = rubicon_deploy::confirm_local_start(deployment);
     rubicon_runtime::run(RuntimeConfig::default(), async |runtime| {
         rubicon_recovery::upgrade_local_chain(&PaymentsApplication, &runtime, deployment).await
-    })??;
+    })?
+    .map_err(|error| match confirmation {
+        Ok(()) => error,
+        Err(cause) => error.context(cause),
+    })?;
     println!("upgraded the chain to protocol version {PROTOCOL_VERSION}");
     Ok(())
 }

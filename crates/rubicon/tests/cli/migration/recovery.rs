@@ -40,3 +40,29 @@ fn upgraded_chain_recovers_with_a_block_that_every_disk_held_only_as_notarized()
     }
     fixture.check_parquet_export();
 }
+
+/// Release 0.6.0 made the plan from its fixture, with `recover propose` and `recover approve`.
+#[test]
+fn approved_recovery_plan_of_0_6_0_is_applied_and_upgraded() {
+    let fixture = Fixture::unpack("0.6.0");
+    let directory = fixture.directory().join("chain");
+    let script = format!(
+        "tar -xf {}/recovery-plan-0.6.0.tar.xz; rm -r nodes/*collator*/data nodes/*verifier*/data",
+        super::FIXTURE_DIRECTORY
+    );
+    let mut command = std::process::Command::new("sh");
+    let status = command
+        .args(["-ec", &script])
+        .current_dir(&directory)
+        .status();
+    assert!(status.unwrap().success());
+    let output = run_command(&directory, "recover apply --plan recovery_plan");
+    assert!(output.contains("run `rubicon upgrade`"), "{output}");
+    run_command(&directory, "upgrade");
+    let deployment = rubicon_deploy::Deployment::open(&directory).unwrap();
+    let nodes = Vec::from_iter(deployment.topology.iter().map(|(node, _)| node));
+    rubicon_deploy::confirm_clock(&deployment, &nodes).unwrap();
+    let _devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_accounts();
+    fixture.check_new_payment("1006007");
+}

@@ -260,3 +260,50 @@ fn chain_that_has_never_started_is_upgraded_from_its_opening_state() {
     let _devnet = Devnet::start(fixture.directory(), "");
     fixture.check_new_payment("1000007");
 }
+
+#[test]
+fn upgrade_that_is_killed_at_each_step_loses_nothing() {
+    let fixture = Fixture::unpack("0.4.0");
+    let deployment = open_deployment(&fixture);
+    rubicon_deploy::confirm_local_start(&deployment).unwrap();
+    let archive = format!("archive/{}", deployment.genesis.compute_chain_id());
+    // Each step shows by a name with this prefix in this directory.
+    let steps = [
+        ("upgrade-5", "old_state"),
+        ("upgrade-5", "plan.json"),
+        ("nodes/verifier-0-0/data", LOCK_FILE),
+        ("approvals", "pending-epoch-2-validator-2"),
+        ("approvals", "epoch-2-validator-0"),
+        ("upgrade-5/approvals", "epoch-2-validator-2"),
+        (&archive, "epoch-2"),
+        (&format!("{archive}/progress"), "rubicon-upgrade"),
+        ("approvals", "applied_starts"),
+        ("nodes/collator-0/data", "retired-"),
+        ("nodes/collator-1/data", "log.v5"),
+        ("nodes/verifier-1-0/data", "snapshot.v5"),
+    ];
+    let mut kill_count = 0;
+    for (directory, prefix) in steps {
+        let has_begun = || {
+            let names =
+                rubicon_deploy::files::list_directory(&deployment.directory.join(directory));
+            (names.unwrap().iter()).any(|name| name.to_str().unwrap().starts_with(prefix))
+        };
+        if has_begun() {
+            continue;
+        }
+        let mut process = (create_command(&deployment.directory, "upgrade").spawn()).unwrap();
+        while process.try_wait().unwrap().is_none() && !has_begun() {
+            std::thread::yield_now();
+        }
+        process.kill().unwrap();
+        kill_count += usize::from(process.wait().unwrap().code().is_none());
+        assert!(has_begun(), "the upgrade ended before {directory}/{prefix}");
+    }
+    assert!(kill_count > 0);
+    let _devnet = Devnet::start(fixture.directory(), "");
+    fixture.check_resends();
+    fixture.check_accounts();
+    fixture.check_blocks();
+    fixture.check_new_payment("1006007");
+}
