@@ -36,7 +36,7 @@ fn write_confirmations(
 }
 
 /// Confirms the start of a stopped chain of which this machine has every data directory. It confirms
-/// nothing once a host has joined, because that host may be running or have newer data.
+/// only the clock once a host has joined, because that host may be running or have newer data.
 ///
 /// # Errors
 ///
@@ -44,7 +44,9 @@ fn write_confirmations(
 /// Every quorum then includes one of them, and continues from that block.
 pub fn confirm_local_start(deployment: &Deployment) -> Result<()> {
     if (deployment.topology.iter_all()).any(|(node, ..)| node >= NodeId::FIRST_JOINED) {
-        return Ok(());
+        let nodes = deployment.topology.iter().map(|(node, _)| node);
+        let local_nodes = nodes.filter(|node| deployment.get_config_path(*node).exists());
+        return confirm_clock(deployment, &Vec::from_iter(local_nodes)).map(drop);
     }
     let (runtime, genesis) = (tokio::runtime::Runtime::new()?, &deployment.genesis);
     let (mut configs, mut starts) = (Vec::new(), Vec::new());

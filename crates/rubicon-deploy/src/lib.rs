@@ -39,6 +39,7 @@ pub use ports::PortReservations;
 pub use rubicon_node::{
     FINAL_STEP, FaultSettings, NodeConfig, NodeSetup, NodeStatus, ProcessUsage, Profile,
     ProfileCounters, RoleKind, SliceFault, TickSteps, read_resident_bytes, read_stored_chain,
+    write_confirmation,
 };
 pub use spec::{ChainSpec, read_limits_file};
 pub use supervisor::{ProcessFailure, Supervisor, SupervisorEvent, SupervisorOptions};

@@ -8,7 +8,7 @@ use rubicon_deploy::{NodeConfig, files};
 use rubicon_engine::Application;
 use rubicon_master::MasterState;
 use rubicon_runtime::Runtime;
-use rubicon_store::{FileDisk, Store};
+use rubicon_store::{Confirmation, Disk, FileDisk, OldDisk, Store};
 use rubicon_types::{ApprovedEpochStart, Membership, ShardSet};
 
 use crate::{
@@ -273,13 +273,16 @@ impl Plan {
         content: &C,
         shards: ShardSet,
     ) -> Result<()> {
-        let mut clock_record = None;
-        if let Ok(old) =
-            DataDirectory::<C::Application>::open(&config.data_directory, &self.deployment.genesis)
-        {
-            clock_record = ClockRecord::read_last(&old.store, &old.records).await;
-        }
+        let clock_record = self.read_clock_record(config).await;
         let disk = FileDisk::open(&config.data_directory)?;
+        // A confirmation holds for the next run, which follows the upgrade. The new store is complete without it.
+        let is_clock_confirmed = rubicon_store::contains_old_store(&disk)?
+            && ([Confirmation::Clock, Confirmation::Start].iter()).any(|confirmation| {
+                config
+                    .data_directory
+                    .join(confirmation.file_name())
+                    .exists()
+            });
         retire_store(runtime, &disk)?;
         let store = create_store(
             runtime,
@@ -298,6 +301,22 @@ impl Plan {
             store.mark_complete().await?;
         }
         rubicon_consensus::append_epoch_starts(&store, starts, self.start.config.epoch);
-        Ok(store.close().await?)
+        store.close().await?;
+        if is_clock_confirmed {
+            rubicon_deploy::write_confirmation(&config.data_directory, Confirmation::Clock)?;
+        }
+        Ok(())
+    }
+
+    /// The last one in the store of the process with `config`, which may be of an earlier release.
+    async fn read_clock_record(&self, config: &NodeConfig) -> Option<ClockRecord> {
+        let mut disk: Arc<dyn Disk> =
+            Arc::new(FileDisk::open_read_only(&config.data_directory).ok()?);
+        if has_old_store(&config.data_directory) {
+            disk = Arc::new(OldDisk(disk));
+        }
+        let chain_id = self.deployment.genesis.compute_chain_id();
+        let (store, records) = Store::open_read_only(disk, chain_id).ok()?;
+        ClockRecord::read_last(&store, &records).await
     }
 }

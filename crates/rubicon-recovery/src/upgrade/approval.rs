@@ -160,14 +160,7 @@ impl Plan {
                 vote_view <= view,
                 "the plan ends at consensus view {view}, but this validator has a vote to finalize view {vote_view}; run the earlier release until it finalizes a block, and propose again"
             );
-            for (_, own) in logs.list_last_final_blocks(genesis) {
-                let (height, hash) = (own.summary.height, own.hash());
-                ensure!(
-                    (chain.blocks.get(&height)).is_none_or(|planned| planned.hash() == hash)
-                        || !own.is_final(&finality),
-                    "the plan conflicts with the final master block {height}; run `rubicon recover` of the earlier release"
-                );
-            }
+            chain.check_final_blocks(&logs, genesis, &finality)?;
             // Those votes may have approved another start of epoch 1.
             ensure!(
                 epoch.number() > 0 || !logs.has_record(OldKind::MigrationVote),

@@ -1,13 +1,17 @@
 //! Moves the old blocks that the archiver has not reached into the archive. No replica keeps them.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use anyhow::{Context, Result};
+use anstream::eprintln;
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rayon::prelude::*;
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, is_idle};
 use rubicon_deploy::{Deployment, RoleKind};
-use rubicon_types::{ApprovedEpochStart, ShardId, encode};
+use rubicon_types::{ApprovedEpochStart, Header, ShardId, encode};
 
 use super::{
     Upgradable, conversion::Conversion, old_chain::OldChain, old_format::OldMasterBlock,
@@ -23,8 +27,10 @@ pub(super) struct LocalArchives<A> {
     readers: Vec<ArchiveReader<A>>,
     /// They hold every old block up to this master height.
     pub min_height: u64,
-    /// One of them holds a block of this master height.
-    pub max_height: u64,
+    /// One of them holds an old block of this master height.
+    max_height: u64,
+    /// Whether `min_height` comes from progress markers. Only then is a missing block above it a loss.
+    is_height_exact: bool,
 }
 
 impl<A: Upgradable> LocalArchives<A> {
@@ -36,21 +42,22 @@ impl<A: Upgradable> LocalArchives<A> {
     ) -> Result<Self> {
         let genesis = Arc::new(deployment.genesis.clone());
         let (mut readers, mut heights) = (Vec::new(), Vec::new());
+        let mut is_height_exact = true;
         for config in list_configs(deployment)? {
             let archive = Archive::open(&config, genesis.compute_chain_id())?;
             let reader = ArchiveReader::new(application.clone(), archive, genesis.clone());
             reader.verifier().add_epoch_starts(starts)?;
-            heights.extend(
-                reader
-                    .read_progress()
-                    .await
-                    .context("cannot read the archive")?,
-            );
-            // The markers no longer show which old blocks an earlier run lacked.
-            heights.extend(reader.verifier().find_upgrade_epoch().map(|_| 0));
+            let progress = (reader.read_progress().await).context("cannot read the archive")?;
+            // After an upgrade, the markers no longer show which old blocks an earlier run lacked.
+            let is_upgraded = reader.verifier().find_upgrade_epoch().is_some();
+            // Release 0.3.0 pruned without an archive.
+            let had_archive = genesis.config.epoch > 0 || !starts.is_empty();
+            is_height_exact &= had_archive && !is_upgraded;
+            heights.extend(if is_upgraded { vec![0] } else { progress });
             readers.push(reader);
         }
         Ok(Self {
+            is_height_exact: is_height_exact && !readers.is_empty(),
             readers,
             min_height: heights.iter().copied().min().unwrap_or(0),
             max_height: heights.iter().copied().max().unwrap_or(0),
@@ -61,10 +68,37 @@ impl<A: Upgradable> LocalArchives<A> {
         self.readers.is_empty()
     }
 
+    /// Fails if an archive has an old block above `last_height`.
+    pub fn check_end(&self, last_height: u64) -> Result<()> {
+        ensure!(
+            self.max_height <= last_height,
+            "the old chain would end at master block {last_height}, but the archive reaches block {}; the validators' data is not their newest",
+            self.max_height
+        );
+        Ok(())
+    }
+
     /// Reads the old blocks that the archives may lack, which puts them in a plan.
     pub fn read_old_blocks(&self, chain: &OldChain, shards: &[OldShard<'_, A>]) {
+        let mut complete_heights = BTreeSet::new();
         for master_blocks in self.list_unarchived(chain).chunks(MASTER_BLOCKS_PER_WRITE) {
-            read_shard_blocks(master_blocks, shards);
+            complete_heights.extend(list_complete_heights(
+                master_blocks,
+                &read_shard_blocks(master_blocks, shards),
+            ));
+        }
+        self.report_missing_blocks(chain, &complete_heights);
+    }
+
+    fn report_missing_blocks(&self, chain: &OldChain, complete_heights: &BTreeSet<u64>) {
+        let heights = (self.min_height + 1..=chain.end.height).filter(|_| self.is_height_exact);
+        let missing = Vec::from_iter(heights.filter(|height| !complete_heights.contains(height)));
+        if let Some((first, last)) = missing.first().zip(missing.last()) {
+            eprintln!(
+                "MISSING HISTORY: neither the archive nor a data directory here has all blocks of {} master heights from {first} to {last}. \
+                 Keep the old files on every machine, and repeat this step with --source for a data directory that has them",
+                missing.len()
+            );
         }
     }
 
@@ -75,8 +109,10 @@ impl<A: Upgradable> LocalArchives<A> {
         chain: &OldChain,
         shards: &[OldShard<'_, A>],
     ) -> Result<()> {
+        let mut complete_heights = BTreeSet::new();
         for master_blocks in self.list_unarchived(chain).chunks(MASTER_BLOCKS_PER_WRITE) {
             let shard_blocks = read_shard_blocks(master_blocks, shards);
+            complete_heights.extend(list_complete_heights(master_blocks, &shard_blocks));
             let stored = Vec::from_iter(master_blocks.iter().map(|block| block.stored.clone()));
             for archive in self.readers.iter().map(ArchiveReader::archive) {
                 for (shard, entries) in &shard_blocks {
@@ -85,6 +121,7 @@ impl<A: Upgradable> LocalArchives<A> {
                 archive.import_master_blocks(epoch, &stored).await?;
             }
         }
+        self.report_missing_blocks(chain, &complete_heights);
         Ok(())
     }
 
@@ -154,4 +191,19 @@ fn read_shard_blocks<A: Upgradable>(
         (id, entries.collect())
     };
     shards.par_iter().enumerate().map(read_shard).collect()
+}
+
+/// The heights of those `master_blocks` of which `shard_blocks` has every block that is not idle.
+fn list_complete_heights(
+    master_blocks: &[&OldMasterBlock],
+    shard_blocks: &BTreeMap<ShardId, Vec<(u64, Bytes)>>,
+) -> Vec<u64> {
+    let is_present = |header: &Header| {
+        is_idle(header)
+            || (shard_blocks[&header.shard].iter()).any(|(height, _)| *height == header.height)
+    };
+    let complete = master_blocks
+        .iter()
+        .filter(|block| block.headers.iter().all(is_present));
+    complete.map(|block| block.summary.height).collect()
 }

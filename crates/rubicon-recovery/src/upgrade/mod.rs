@@ -183,12 +183,7 @@ impl Plan {
         )?;
         let last_block = OldChain::find_last_block(&logs, genesis, &finality)?;
         let chain = OldChain::read(&logs, genesis, &finality, last_block, archives.min_height)?;
-        ensure!(
-            archives.max_height <= chain.end.height,
-            "the data directories end at master block {}, but the archive reaches block {}; {SOURCE_ADVICE}",
-            chain.end.height,
-            archives.max_height
-        );
+        archives.check_end(chain.end.height)?;
         let shards = restore_shards(application, &logs, genesis, &chain)?;
         archives.read_old_blocks(&chain, &shards);
         let start = Conversion::build(application, previous, &chain, shards)?.start;
@@ -229,7 +224,7 @@ impl Plan {
         check_stopped(deployment)?;
         let archives = LocalArchives::open(application, deployment, &self.earlier_starts).await?;
         let sources = [&list_old_stores(deployment)?, sources].concat();
-        let history = (!archives.is_empty()).then_some((&archives, &sources[..]));
+        let history = Some((&archives, &sources[..]));
         let (_, conversion) = self.repeat_conversion(application, history).await?;
         (archives.write_conversion(&conversion, &starts).await).context(ARCHIVE_FAILURE)?;
         (self.install_stores(runtime, &starts, &conversion.state, &conversion)).await?;
@@ -241,7 +236,7 @@ impl Plan {
     }
 
     /// Converts the plan's data, and fails unless that gives its epoch start. With `history`, it also
-    /// writes to those archives the old blocks that they lack, from the plan and from those directories.
+    /// checks the local data, and writes to those archives the old blocks that they lack, from the plan and from those directories.
     async fn repeat_conversion<A: Upgradable>(
         &self,
         application: &A,
@@ -250,29 +245,43 @@ impl Plan {
         let (deployment, genesis) = (&self.deployment, &self.deployment.genesis);
         let finality = FinalityVerifier::new(genesis);
         finality.add_epoch_starts(&self.earlier_starts)?;
-        let (archives, sources) = history.unzip();
-        let archived_height =
-            archives.map_or(self.start.parent_height, |archives| archives.min_height);
         let plan_store = self.directory.join(OLD_STATE_DIRECTORY);
         let describe_failure = || format!("the plan in {} is incomplete", self.directory.display());
-        let last_block = OldChain::find_last_block(
-            &OldLogs::open(deployment, &[], Some(&plan_store))?,
+        let mut logs = OldLogs::open(deployment, &[], Some(&plan_store))?;
+        let last_block =
+            OldChain::find_last_block(&logs, genesis, &finality).with_context(describe_failure)?;
+        let mut chain = OldChain::read(
+            &logs,
             genesis,
             &finality,
+            last_block,
+            self.start.parent_height,
         )
         .with_context(describe_failure)?;
-        let logs = OldLogs::open(deployment, sources.unwrap_or_default(), Some(&plan_store))?;
-        let chain = OldChain::read(&logs, genesis, &finality, last_block, archived_height)
-            .with_context(describe_failure)?;
         ensure!(
             chain.end.block_hash == self.start.parent_hash,
             "the data in {} ends at master block {}, not at the plan's parent",
             plan_store.display(),
             chain.end.height
         );
+        if let Some((archives, sources)) = history {
+            for path in list_old_directories(deployment)? {
+                let own_logs = OldLogs::open(deployment, std::slice::from_ref(&path), None)?;
+                (chain.check_final_blocks(&own_logs, genesis, &finality))
+                    .with_context(|| format!("cannot apply the plan to {}", path.display()))?;
+            }
+            archives.check_end(chain.end.height)?;
+            if !archives.is_empty() {
+                // They only add blocks. Another checkpoint could give another conversion.
+                logs = OldLogs::open(deployment, sources, Some(&plan_store))?;
+                let height = archives.min_height;
+                chain.blocks =
+                    OldChain::read(&logs, genesis, &finality, last_block, height)?.blocks;
+            }
+        }
         let shards =
             restore_shards(application, &logs, genesis, &chain).with_context(describe_failure)?;
-        if let Some(archives) = archives {
+        if let Some((archives, _)) = history {
             let epoch = finality.latest_restart_epoch().number();
             (archives.write_old_blocks(epoch, &chain, &shards).await).context(ARCHIVE_FAILURE)?;
         }

@@ -98,6 +98,26 @@ impl OldChain {
         Ok(Self { blocks, ..chain })
     }
 
+    /// Fails if the last final blocks of `logs` go beyond this chain, or conflict with it. Only restored
+    /// or faulty validators can cause that.
+    pub fn check_final_blocks(
+        &self,
+        logs: &OldLogs,
+        genesis: &Genesis,
+        finality: &FinalityVerifier,
+    ) -> Result<()> {
+        for (_, other) in logs.list_last_final_blocks(genesis) {
+            let height = other.summary.height;
+            let is_kept = height <= self.end.height
+                && (self.blocks.get(&height)).is_none_or(|own| own.hash() == other.hash());
+            ensure!(
+                is_kept || !other.is_final(finality),
+                "it holds the final master block {height}, which the plan would drop; keep it, and run `rubicon recover inspect` of the earlier release"
+            );
+        }
+        Ok(())
+    }
+
     fn from_genesis(genesis: &Genesis) -> Self {
         let shards = ShardSet::all(genesis.shard_count());
         Self {

@@ -59,9 +59,6 @@ fn approved_recovery_plan_of_0_6_0_is_applied_and_upgraded() {
     let output = run_command(&directory, "recover apply --plan recovery_plan");
     assert!(output.contains("run `rubicon upgrade`"), "{output}");
     run_command(&directory, "upgrade");
-    let deployment = rubicon_deploy::Deployment::open(&directory).unwrap();
-    let nodes = Vec::from_iter(deployment.topology.iter().map(|(node, _)| node));
-    rubicon_deploy::confirm_clock(&deployment, &nodes).unwrap();
     let _devnet = Devnet::start(fixture.directory(), "");
     fixture.check_accounts();
     fixture.check_new_payment("1006007");

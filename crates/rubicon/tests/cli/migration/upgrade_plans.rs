@@ -7,11 +7,13 @@ use std::{
     sync::Arc,
 };
 
+use rubicon_consensus::ClockRecord;
 use rubicon_deploy::{Deployment, LocalCluster};
 use rubicon_master::{Proposal, VoteSubject};
+use rubicon_recovery::Plan;
 use rubicon_runtime::RuntimeConfig;
-use rubicon_store::{FileDisk, RecordKey, Store, StoreConfig};
-use rubicon_types::{Hash, encode};
+use rubicon_store::{Disk, FileDisk, OldDisk, RecordKey, Store, StoreConfig};
+use rubicon_types::{Hash, StartReason, encode};
 
 use super::Fixture;
 use crate::common::{Devnet, TIMEOUT, create_command, create_local_options, run_command};
@@ -306,4 +308,78 @@ fn upgrade_that_is_killed_at_each_step_loses_nothing() {
     fixture.check_accounts();
     fixture.check_blocks();
     fixture.check_new_payment("1006007");
+}
+
+/// Validator 3 lacks the last block. If a restored quorum were in its state, they would sign its plan.
+#[test]
+fn plan_is_not_applied_over_a_later_final_block() {
+    let fixture = Fixture::unpack("0.4.0");
+    let deployment = open_deployment(&fixture);
+    assert_eq!(
+        run_operator_step(&deployment, 3, "propose --plan plan"),
+        None
+    );
+    let directory = deployment.directory.join("plan");
+    let plan = Plan::open(&deployment, &directory, StartReason::Upgrade).unwrap();
+    for (validator, key) in (0..).zip(plan.read_keys(&[]).unwrap()) {
+        let path = directory.join(format!("approvals/epoch-2-validator-{validator}.json"));
+        rubicon_deploy::files::write_json(&path, &plan.start.approve(validator, &key)).unwrap();
+    }
+    let expected = hash_files(&get_data_directory(&deployment, 0));
+    let error = try_command(&deployment, "upgrade apply --plan plan");
+    assert_error(error, "which the plan would drop");
+    assert_eq!(hash_files(&get_data_directory(&deployment, 0)), expected);
+}
+
+#[test]
+fn new_stores_keep_the_clock_and_its_confirmation() {
+    let fixture = Fixture::unpack("0.6.0");
+    let deployment = open_deployment(&fixture);
+    let directory = get_data_directory(&deployment, 0);
+    let read_record = |disk: Arc<dyn Disk>| {
+        let chain_id = deployment.genesis.compute_chain_id();
+        let (store, records) = Store::open_read_only(disk, chain_id).unwrap();
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        runtime.block_on(ClockRecord::read_last(&store, &records))
+    };
+    let open_disk = || Arc::new(FileDisk::open_read_only(&directory).unwrap());
+    let expected = read_record(Arc::new(OldDisk(open_disk()))).unwrap();
+    run_command(&deployment.directory, "upgrade");
+    assert_eq!(read_record(open_disk()), Some(expected));
+    assert!(directory.join("confirm_clock").exists());
+}
+
+/// Expected failures for the README's known issues.
+mod known_issues {
+    use super::*;
+
+    /// rehearsal-1: nothing tells the start of a rehearsal from that of the real upgrade.
+    #[test]
+    #[should_panic(expected = "it conflicts with the approved start")]
+    fn start_of_a_rehearsed_upgrade_yields_to_the_real_one() {
+        let upgrade_copy = |lost_nodes: &[&str]| {
+            let fixture = Fixture::unpack("0.4.0");
+            let deployment = open_deployment(&fixture);
+            let nodes = Vec::from_iter(deployment.topology.iter().map(|(node, _)| node));
+            for name in lost_nodes {
+                fs::remove_dir_all(deployment.directory.join(format!("nodes/{name}/data")))
+                    .unwrap();
+            }
+            rubicon_deploy::confirm_start(&deployment, &nodes).unwrap();
+            run_command(&deployment.directory, "upgrade");
+            let starts = rubicon_recovery::read_applied_starts(&deployment.directory);
+            (deployment.genesis, starts.unwrap())
+        };
+        // Only validator 3 is left, and it lacks the last block.
+        let (genesis, rehearsed_starts) = upgrade_copy(&[
+            "verifier-0-0",
+            "verifier-1-0",
+            "verifier-2-0",
+            "collator-0",
+            "collator-1",
+        ]);
+        let finality = rubicon_master::FinalityVerifier::new(&genesis);
+        finality.add_epoch_starts(&rehearsed_starts).unwrap();
+        (finality.add_epoch_starts(&upgrade_copy(&[]).1)).unwrap();
+    }
 }
