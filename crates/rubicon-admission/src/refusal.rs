@@ -10,7 +10,6 @@ pub(crate) const OVERLOADED: Refusal = Refusal::new(Reason::Overloaded, 2 * TICK
 pub(crate) const UNFUNDED: Refusal = Refusal::new(Reason::InsufficientFunds, 2 * TICK_MS);
 pub(crate) const BAD_SIGNATURE: Refusal = Refusal::new(Reason::BadSignature, 0);
 pub(crate) const FEE_TOO_HIGH: Refusal = Refusal::new(Reason::FeeTooHigh, 0);
-pub(crate) const UNSUPPORTED_FORMAT: Refusal = Refusal::new(Reason::UnsupportedFormat, 0);
 pub(crate) const DROPPED: Refusal = Refusal::new(Reason::Dropped, 0);
 pub(crate) const MALFORMED: Refusal = Refusal::new(Reason::Malformed, 0);
 

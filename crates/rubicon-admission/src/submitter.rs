@@ -18,7 +18,7 @@ use crate::{
     actor::Command,
     context::AdmissionContext,
     error::AdmissionError,
-    refusal::{MALFORMED, OVERLOADED, Refusal, UNSUPPORTED_FORMAT},
+    refusal::{MALFORMED, OVERLOADED, Refusal},
     session::ResultQueue,
 };
 
@@ -134,9 +134,6 @@ impl<A: Application> SessionSender<A> {
         let summary = ExternalSummary::new::<A>(&external);
         if summary.sender.shard(config.shard_count()) != shard.shard() {
             return Err(Refusal::new(Reason::WrongShard, 0));
-        }
-        if !engine.executor().supports_external(&external) {
-            return Err(UNSUPPORTED_FORMAT);
         }
         let size = Size::measure_external::<A>(engine.executor(), engine.limits(), &external);
         Ok(Candidate {

@@ -107,7 +107,6 @@ impl PaymentResult {
                     | Reason::UnsafeAddress
                     | Reason::Dropped
                     | Reason::FeeTooHigh
-                    | Reason::UnsupportedFormat
             )
     }
 

@@ -80,9 +80,8 @@ struct SenderState {
 impl SenderState {
     fn create_content(&self, sender: Address, action: Action) -> PaymentContent {
         let mut content = PaymentContent::new(&self.config, sender, action);
-        content.nonce = self.config.has_v4_rules().then(rand::random);
-        content.uses_key_sequence |=
-            self.config.has_v4_rules() && self.account.has_exhausted_sequences();
+        content.nonce = Some(rand::random());
+        content.uses_key_sequence |= self.account.has_exhausted_sequences();
         content.sequence = match content.uses_key_sequence {
             true => self.account.next_key_sequence(),
             false => self.account.next_sequence,
@@ -130,18 +129,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn account_without_sequence_numbers_uses_its_key_sequence_from_version_4() {
-        for (protocol_version, next_sequence, expected) in [
-            (4, u64::MAX, (true, 0)),
-            (4, u64::MAX - 1, (false, u64::MAX - 1)),
-            (3, u64::MAX, (false, u64::MAX)),
-        ] {
+    fn account_without_sequence_numbers_uses_its_key_sequence() {
+        for (next_sequence, expected) in
+            [(u64::MAX, (true, 0)), (u64::MAX - 1, (false, u64::MAX - 1))]
+        {
             let mut account = Account::new(5);
             account.next_sequence = next_sequence;
-            let config = EpochConfig {
-                protocol_version,
-                ..EpochConfig::new(1)
-            };
+            let config = EpochConfig::new(1);
             let content =
                 SenderState { account, config }.create_content(Address([1; 32]), Action::Close);
             assert_eq!((content.uses_key_sequence, content.sequence), expected);

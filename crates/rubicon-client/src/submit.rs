@@ -12,9 +12,7 @@ use tokio::{sync::oneshot, time::sleep};
 
 use crate::{
     Client, ClientError,
-    proto::{
-        PaymentLocator, PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel,
-    },
+    proto::{PaymentResult, PaymentStatus, Reason, SubmitPaymentRequest, WaitLevel},
     server::Backoff,
     shared::{Progress, Waiter},
     status::Lookup,
@@ -96,15 +94,7 @@ impl Client {
         let resend = async {
             for resend_count in 0.. {
                 let outcome = self.send_once(payment, options, &progress).await;
-                let mut result =
-                    outcome.unwrap_or_else(|_| progress.take_result().unwrap_or_default());
-                if result.reason() == Reason::UnsupportedFormat
-                    && options.resends == Resends::UntilFinal
-                {
-                    progress.set_result(result.clone());
-                    let lookup = self.find_final_status(payment, options.wait_level, &progress);
-                    result = Box::pin(lookup).await.unwrap_or(result);
-                }
+                let result = outcome.unwrap_or_else(|_| progress.take_result().unwrap_or_default());
                 let delay = options.resends.get_delay(&result, resend_count);
                 progress.set_result(result);
                 match delay {
@@ -199,23 +189,6 @@ impl Client {
         Ok(self
             .wait_for_level(payment, result, wait_level, progress)
             .await)
-    }
-
-    /// An owner does not look up a payment that its version lacks, although that one can expire too.
-    async fn find_final_status(
-        &self,
-        payment: &SignedPayment,
-        wait_level: WaitLevel,
-        progress: &Progress,
-    ) -> Option<PaymentResult> {
-        let status = self
-            .get_status(&PaymentLocator::from_payment(payment))
-            .await;
-        let status = status.ok().filter(|status| status.status().is_final())?;
-        Some(
-            self.wait_for_level(payment, status, wait_level, progress)
-                .await,
-        )
     }
 
     async fn wait_for_level(

@@ -13,7 +13,7 @@ use rubicon_master::Committees;
 use rubicon_node::{FIRST_START_FILE, OPENING_FILE, check_topology, read_genesis};
 use rubicon_types::{
     EpochConfig, Genesis, GenesisError, GenesisShard, NodeEntry, NodeId, Role, ShardAssignment,
-    ShardSet, SizeBounds, Topology,
+    ShardSet, Topology,
 };
 
 use crate::{
@@ -102,13 +102,9 @@ pub fn create_deployment(
     };
     let config = &deployment.genesis.config;
     (config.validate())
+        .and_then(|()| config.limits.check_payment_fits(config.execution_rounds))
         .and_then(|()| {
-            config
-                .limits
-                .check_payment_fits(config.protocol_version, config.execution_rounds)
-        })
-        .and_then(|()| {
-            SizeBounds::from_payment_rules(config.protocol_version, config.execution_rounds)
+            rubicon_ledger::compute_size_bounds(config.execution_rounds)
                 .check_limits(&config.limits)
         })
         .map_err(|error| GenesisError(error.0))?;

@@ -547,11 +547,12 @@ fn archiver_is_added_to_a_host_that_joined_later() {
 fn limits_that_the_engine_would_lower_are_refused() {
     let mut spec = ChainSpec {
         opening_balances: [(derive_account_key(1, 0).address(), 1)].into(),
-        execution_rounds: 1,
         ..ChainSpec::for_test_chain(1, 1, 1)
     };
-    let [old_bounds, bounds] =
-        [2, PROTOCOL_VERSION].map(|version| SizeBounds::from_payment_rules(version, 1));
+    let [old_bounds, bounds] = [
+        SizeBounds::get_baseline(0),
+        rubicon_ledger::compute_size_bounds(0),
+    ];
     while old_bounds.check_limits(&spec.limits).is_ok() {
         spec.limits.max_open_ranges += 1;
     }

@@ -77,9 +77,6 @@ pub enum BuildError {
     /// The calls that build a block in pieces are out of order.
     #[error("{0}")]
     CallOrder(&'static str),
-    /// The external with this id fails [`Executor::supports_external`](crate::Executor::supports_external).
-    #[error("external {0} needs a later protocol version")]
-    UnsupportedExternal(Hash),
     /// The externals exceed a limit.
     #[error("the externals need {value}, but {name} is {limit}")]
     LimitExceeded {

@@ -80,12 +80,6 @@ pub trait Executor: Send + Sync + 'static {
         Self::get_sender(external)
     }
 
-    /// Whether this executor's protocol version has the format of `_external`. If not, a block that
-    /// contains it is invalid.
-    fn supports_external(&self, _external: &Self::External) -> bool {
-        true
-    }
-
     /// Whether an internal message with `_outcome` was returned to its sender. The header commits
     /// to the list of these messages.
     fn is_bounce(_outcome: u8) -> bool {

@@ -17,18 +17,16 @@ const DEFAULT_MAX_FEE_FACTOR: u64 = 2;
 
 impl Action {
     /// The default of [`PaymentContent::max_fee`] under `config`, which must be the one in force: twice
-    /// the fee of this action. `None` before protocol version 3.
-    pub fn compute_default_max_fee(&self, config: &EpochConfig) -> Option<u64> {
+    /// the fee of this action.
+    pub fn compute_default_max_fee(&self, config: &EpochConfig) -> u64 {
         let fee_count = if let Self::Transfers(recipients) = self {
             recipients.len() as u64
         } else {
             1
         };
-        (config.has_v3_rules()).then(|| {
-            config
-                .fee
-                .saturating_mul(fee_count * DEFAULT_MAX_FEE_FACTOR)
-        })
+        config
+            .fee
+            .saturating_mul(fee_count * DEFAULT_MAX_FEE_FACTOR)
     }
 }
 
@@ -41,15 +39,14 @@ pub struct PaymentContent {
     pub sequence: u64,
     /// Whether any sequence number from the sender's next upwards is accepted.
     pub allow_gaps: bool,
-    /// Whether `sequence` is the sender's [`next_key_sequence`](crate::Account::next_key_sequence),
-    /// which no other payment uses. It excludes `allow_gaps`. It requires [`Action::SetKeys`] and
-    /// protocol version 3, or an account with [no sequence numbers left](crate::Account::has_exhausted_sequences)
-    /// and version 4.
+    /// Whether `sequence` belongs to a named [`Counter`](crate::Counter). So far that is always the sender's
+    /// [`next_key_sequence`](crate::Account::next_key_sequence), which requires [`Action::SetKeys`] or an account with
+    /// [no sequence numbers left](crate::Account::has_exhausted_sequences). It excludes `allow_gaps`.
     pub uses_key_sequence: bool,
-    /// The highest total fee at which the payment may execute. It requires protocol version 3.
+    /// The highest total fee at which the payment may execute.
     pub max_fee: Option<u64>,
     /// A random number that only changes the id, so that equal payments of different callers stay
-    /// distinct. It requires protocol version 4.
+    /// distinct.
     pub nonce: Option<u64>,
     /// The last chain time at which the payment may execute.
     pub expires_at_ms: u64,
@@ -67,8 +64,8 @@ impl PaymentContent {
             sender,
             sequence: 0,
             allow_gaps: false,
-            uses_key_sequence: config.has_v3_rules() && matches!(action, Action::SetKeys(_)),
-            max_fee: action.compute_default_max_fee(config),
+            uses_key_sequence: matches!(action, Action::SetKeys(_)),
+            max_fee: Some(action.compute_default_max_fee(config)),
             nonce: None,
             expires_at_ms: 0,
             reference: Vec::new(),

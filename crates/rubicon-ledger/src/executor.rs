@@ -1,10 +1,4 @@
 //! The rules of payments and transfers.
-//!
-//! | Protocol version | Rules that it added |
-//! |---|---|
-//! | 2 | [`Outcome::Invalid`]; a fee for a failed payment; fee pools; bounces from other than closed accounts |
-//! | 3 | `max_fee`; key changes with their own sequence numbers; a forwarding account keeps one fee |
-//! | 4 | `nonce`; bounces from addresses that are no curve points; payments with the key sequence |
 
 use rubicon_engine::{Cost, Executor, Outbox, ReplacedFee, SizeBounds, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
@@ -57,8 +51,6 @@ pub(crate) fn exceeds_max_fee(payment: &SignedPayment, fee: Option<u64>) -> bool
 /// The payments executor, with the epoch's parameters that it needs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Payments {
-    /// See [`EpochConfig::protocol_version`].
-    pub protocol_version: u32,
     /// See [`EpochConfig::fee`].
     pub fee: u64,
     /// A payment without `max_fee` that expires earlier can have been sent at a far lower fee.
@@ -79,7 +71,6 @@ impl Payments {
     /// The executor of the epoch with `config`.
     pub fn new(config: &EpochConfig) -> Self {
         Self {
-            protocol_version: rubicon_types::get_rules_version(config.protocol_version),
             fee: config.fee,
             min_expiry_without_max_fee_ms: 0,
             max_payment_lifetime_ms: config.max_payment_lifetime_ms,
@@ -150,7 +141,7 @@ impl Payments {
         slot: &mut SlotContext<'_, Account>,
         payment: &SignedPayment,
     ) -> Outcome {
-        if payment.check_rules().is_err() && self.protocol_version >= 2 {
+        if payment.check_rules().is_err() {
             return Outcome::Invalid;
         }
         let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(slot.chain_time_ms()) else {
@@ -184,7 +175,7 @@ impl Payments {
         self.run_rounds(account, &payment.id().0);
 
         let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
-        let mut fee = fee.unwrap_or(u64::MAX).min(account.balance);
+        let fee = fee.unwrap_or(u64::MAX).min(account.balance);
         let is_transfer = payment.is_transfer();
         let previous_target = (!is_transfer)
             .then(|| get_forwarding_target(account))
@@ -196,16 +187,10 @@ impl Payments {
             account.balance = balance;
             Outcome::Executed
         } else {
-            if self.protocol_version < 2 {
-                fee = 0;
-            }
             account.balance -= fee;
             Outcome::InsufficientFunds
         };
-        if previous_target.is_some()
-            && previous_target != get_forwarding_target(account)
-            && self.protocol_version >= 4
-        {
+        if previous_target.is_some() && previous_target != get_forwarding_target(account) {
             slot.end_forwarding();
         }
         slot.collect_fee(fee);
@@ -259,17 +244,13 @@ impl Payments {
     #[inline]
     fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
         let is_closed = slot.get_account().map(|account| account.is_closed());
-        if self.protocol_version < 2 {
-            return is_closed == Some(true);
-        }
-        // Credits and forwarding rules from version 1 can still name such an address.
+        // Converted credits and forwarding rules of protocol version 1 can still name such an address.
         crate::has_small_order(&slot.address())
             || is_closed.unwrap_or_else(|| {
                 !self
                     .opening_rule
                     .can_open_account(slot.parent_account_count(), amount)
-                    || (self.protocol_version >= 4
-                        && !crate::public_keys::is_curve_point(&slot.address()))
+                    || !crate::public_keys::is_curve_point(&slot.address())
             })
     }
 
@@ -287,12 +268,7 @@ impl Payments {
             .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS);
         let share = rule.map_or(0, |rule| {
             // Without one fee in its balance, the account could never change its rule.
-            let reserve = if self.protocol_version >= 3 {
-                self.fee
-            } else {
-                0
-            };
-            let shortfall = reserve.saturating_sub(account.balance);
+            let shortfall = self.fee.saturating_sub(account.balance);
             compute_share(transfer.amount, rule.share_basis_points)
                 .min(transfer.amount.saturating_sub(shortfall))
         });
@@ -306,8 +282,8 @@ impl Payments {
                     amount: share,
                     ..transfer
                 };
-                // From version 4, an edge to itself means that an account's own bounces queue up.
-                match rule.target == address && self.protocol_version >= 4 {
+                // An edge to itself means that an account's own bounces queue up.
+                match rule.target == address {
                     true => outbox.send(rule.target, &forwarded.encode()),
                     false => outbox.forward(rule.target, &forwarded.encode()),
                 }
@@ -375,11 +351,6 @@ impl Executor for Payments {
     }
 
     #[inline]
-    fn supports_external(&self, payment: &SignedPayment) -> bool {
-        payment.is_supported_in(self.protocol_version)
-    }
-
-    #[inline]
     fn is_bounce(outcome: u8) -> bool {
         outcome == u8::from(Outcome::Bounced)
     }
@@ -402,7 +373,7 @@ impl Executor for Payments {
     }
 
     fn get_size_bounds(&self) -> SizeBounds {
-        SizeBounds::from_payment_rules(self.protocol_version, self.execution_rounds)
+        crate::compute_size_bounds(self.execution_rounds)
     }
 
     #[inline]
@@ -433,7 +404,7 @@ impl Executor for Payments {
             return MALFORMED_PAYLOAD;
         };
         let address = slot.address();
-        let is_fee_pool = is_fee_pool(&address, slot.shard()) && self.protocol_version >= 2;
+        let is_fee_pool = is_fee_pool(&address, slot.shard());
         if is_fee_pool && let Some(outcome) = self.run_fee_pool(slot, transfer, outbox) {
             return outcome.into();
         }
@@ -451,8 +422,7 @@ impl Executor for Payments {
             outbox.send(transfer.sender, &bounce.encode());
             return Outcome::Bounced.into();
         }
-        if transfer.kind == TransferKind::Bounce && transfer.hops == 0 && self.protocol_version >= 4
-        {
+        if transfer.kind == TransferKind::Bounce && transfer.hops == 0 {
             slot.record_bounce();
         }
         let account = slot.get_or_create_account();

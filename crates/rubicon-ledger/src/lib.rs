@@ -44,7 +44,7 @@ pub use action::{Action, ActionKind, MAX_TRANSFERS, Recipient};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
 pub use content::PaymentContent;
-pub use cost::declare_work;
+pub use cost::{compute_size_bounds, declare_work};
 pub use counter::Counter;
 #[cfg(feature = "executor")]
 pub use executor::{Payments, list_credits};

@@ -199,18 +199,6 @@ impl SignedPayment {
             .then(|| u64::from_le_bytes(self.read_array(self.action_offset() - size_of::<u64>())))
     }
 
-    /// Whether a block of `protocol_version` may contain the payment.
-    #[inline]
-    pub fn is_supported_in(&self, protocol_version: u32) -> bool {
-        let unsupported_flags = match rubicon_types::get_rules_version(protocol_version) {
-            ..3 => HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
-            3 if !self.changes_keys() => USES_KEY_SEQUENCE | HAS_NONCE,
-            3 => HAS_NONCE,
-            _ => 0,
-        };
-        self.bytes[1] & unsupported_flags == 0
-    }
-
     /// See [`PaymentContent::expires_at_ms`].
     #[inline]
     pub fn expires_at_ms(&self) -> u64 {

@@ -1,5 +1,5 @@
 //! Finds addresses for which no signature can verify. A client checks them before it signs, and
-//! from protocol version 4 on the chain opens no account for one.
+//! the chain opens no account for one.
 
 use rubicon_types::{Address, ShardId};
 

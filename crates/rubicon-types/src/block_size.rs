@@ -14,15 +14,6 @@ const MAX_SLICE_BYTES: u128 = 55 << 20;
 const MAX_RECORD_BYTES: u128 = 63 << 20;
 /// The network's 64 MiB, less framing.
 const MAX_EXTERNAL_BYTES: u64 = 63 << 20;
-const TRANSFER_BYTES: u8 = 74;
-/// An outcome, a logical time, a charge, and the change of an account with a forwarding rule and a digest.
-const RECORD_BYTES_PER_EXTERNAL: u64 = 125;
-/// An outcome, a forwarded message, and the change of an account with a forwarding rule and a digest.
-const RECORD_BYTES_PER_INTERNAL: u64 = 197;
-/// Without `execution_rounds`, a credit changes only a balance.
-const RECORD_BYTES_PER_PLAIN_INTERNAL: u64 = 131;
-/// The key sequence of protocol version 3, which every change of a digest repeats.
-const KEY_SEQUENCE_BYTES: u64 = 16;
 const RECORD_BYTES_PER_RANGE: u128 = 61;
 /// The control lane's 8 MiB, less the finality proof, readiness statements and framing.
 const MAX_MASTER_BLOCK_BYTES: usize = (8 << 20) - (512 << 10);
@@ -49,19 +40,19 @@ pub struct SizeBounds {
 }
 
 impl SizeBounds {
-    /// The bounds of payments.
-    pub fn from_payment_rules(protocol_version: u32, execution_rounds: u32) -> Self {
-        let key_sequence_bytes = u64::from(protocol_version >= 3) * KEY_SEQUENCE_BYTES;
+    /// The bounds that every configuration must meet, whatever its application. They never change, so that
+    /// no upgrade invalidates a configuration; an engine [fits](Self::fit_limits) the limits to larger ones.
+    pub fn get_baseline(execution_rounds: u32) -> Self {
         Self {
             min_external_work: DEBIT_WORK + u64::from(execution_rounds),
             min_emission_work: DEBIT_WORK,
             min_internal_work: CREDIT_WORK + u64::from(execution_rounds),
             max_internal_emission_count: 1,
-            max_payload_bytes: TRANSFER_BYTES,
-            max_external_record_bytes: RECORD_BYTES_PER_EXTERNAL + key_sequence_bytes,
+            max_payload_bytes: 74,
+            max_external_record_bytes: 125,
             max_internal_record_bytes: match execution_rounds {
-                0 => RECORD_BYTES_PER_PLAIN_INTERNAL,
-                _ => RECORD_BYTES_PER_INTERNAL + key_sequence_bytes,
+                0 => 131,
+                _ => 197,
             },
         }
     }
@@ -141,8 +132,7 @@ impl SizeBounds {
     }
 }
 
-/// The master chain's check, which knows no application. It has the bounds of protocol version 2's
-/// payments in every version, so that an upgrade invalidates no configuration.
+/// The master chain's check, which knows no application.
 pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result<(), ConfigError> {
     if limits.max_external_bytes > MAX_EXTERNAL_BYTES {
         return Err(ConfigError(format!(
@@ -150,7 +140,7 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
             limits.max_external_bytes
         )));
     }
-    SizeBounds::from_payment_rules(2, execution_rounds).check_limits(limits)
+    SizeBounds::get_baseline(execution_rounds).check_limits(limits)
 }
 
 /// After a stall, one master block lists the unfinalized blocks of every shard. If no leader can
@@ -185,7 +175,7 @@ mod tests {
 
     #[test]
     fn limits_are_tightened_only_for_larger_messages() {
-        let (limits, payments) = (Limits::default(), SizeBounds::from_payment_rules(3, 0));
+        let (limits, payments) = (Limits::default(), SizeBounds::get_baseline(0));
         assert_eq!(payments.fit_limits(&limits), limits);
         let long_payloads = SizeBounds {
             max_payload_bytes: 255,

@@ -9,10 +9,8 @@ use crate::ConfigError;
 pub const DEBIT_WORK: u64 = 20;
 /// The work of one credit on a loaded account.
 pub const CREDIT_WORK: u64 = 4;
-/// The size of a payment with one transfer, one signature, `max_fee` and the longest reference.
-const PLAIN_PAYMENT_BYTES: u64 = 229;
-/// What the `nonce` of protocol version 4 adds to it.
-const NONCE_BYTES: u64 = 8;
+/// The size of a payment with one transfer, one signature, `max_fee`, `nonce` and the longest reference.
+const PLAIN_PAYMENT_BYTES: u64 = 237;
 
 /// The reader counts an empty segment as one message, and must pass several per block to catch up.
 const MIN_SCANNED_MESSAGES: u64 = 16;
@@ -62,18 +60,13 @@ pub struct Limits {
 
 impl Limits {
     /// Fails unless a block can hold a payment with one transfer.
-    pub fn check_payment_fits(
-        &self,
-        protocol_version: u32,
-        execution_rounds: u32,
-    ) -> Result<(), ConfigError> {
+    pub fn check_payment_fits(&self, execution_rounds: u32) -> Result<(), ConfigError> {
         let work = DEBIT_WORK + u64::from(execution_rounds);
         for (name, value, minimum) in [
             (
                 "max_external_bytes",
                 self.max_external_bytes,
-                PLAIN_PAYMENT_BYTES
-                    + u64::from(crate::get_rules_version(protocol_version) >= 4) * NONCE_BYTES,
+                PLAIN_PAYMENT_BYTES,
             ),
             (
                 "max_block_work",
@@ -186,16 +179,14 @@ mod tests {
     use super::*;
 
     #[test]
-    fn smallest_block_holds_a_nonce_from_version_4() {
-        for (protocol_version, min_bytes) in [(3, 229), (4, 237)] {
-            let check_bytes = |max_external_bytes| {
-                let limits = Limits {
-                    max_external_bytes,
-                    ..Limits::default()
-                };
-                limits.check_payment_fits(protocol_version, 0)
+    fn smallest_block_holds_a_nonce() {
+        let check_bytes = |max_external_bytes| {
+            let limits = Limits {
+                max_external_bytes,
+                ..Limits::default()
             };
-            assert!(check_bytes(min_bytes).is_ok() && check_bytes(min_bytes - 1).is_err());
-        }
+            limits.check_payment_fits(0)
+        };
+        assert!(check_bytes(237).is_ok() && check_bytes(236).is_err());
     }
 }

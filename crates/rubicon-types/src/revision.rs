@@ -222,8 +222,7 @@ impl ConfigChange {
                 u64::from(next.epoch) + 1
             )));
         }
-        next.limits
-            .check_payment_fits(next.protocol_version, next.execution_rounds)?;
+        next.limits.check_payment_fits(next.execution_rounds)?;
         supported.free_account_count = next.free_account_count;
         supported.min_opening_amount = next.min_opening_amount;
         // No header commits to the groups of externals, so an indexer could not detect these two.

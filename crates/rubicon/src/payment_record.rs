@@ -128,7 +128,6 @@ impl PaymentRecord {
                     // With the same expiry, the two payments are decided together.
                     let content = PaymentContent {
                         max_fee: options.max_fee,
-                        nonce: original.nonce().filter(|_| sender.config.has_v4_rules()),
                         ..original.to_content()
                     };
                     let replacement = signer.sign_content(&self.chain_id, &content)?;
@@ -184,9 +183,7 @@ impl PaymentRecord {
             .record_recoveries(&list_recovery_epochs(client))?;
         let can_resend = |attempt: &Attempt| {
             let payment = &self.payments[attempt.signing_index];
-            sender.account.authorizes_payment(payment)
-                && payment.max_fee() == options.max_fee
-                && payment.is_supported_in(sender.config.protocol_version)
+            sender.account.authorizes_payment(payment) && payment.max_fee() == options.max_fee
         };
         let next_sequence = sender.account.get_next_sequence(last);
         Ok((self.journal.state()).plan_row(0, next_sequence, sender.chain_time_ms, can_resend))

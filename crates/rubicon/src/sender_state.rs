@@ -101,11 +101,6 @@ impl SenderState {
     pub fn check_payment(&self, payment: &SignedPayment) -> Result<()> {
         payment.check_rules()?;
         payment.action().check_public_keys()?;
-        let version = self.config.protocol_version;
-        ensure!(
-            payment.is_supported_in(version),
-            "--max-fee needs protocol version 3; the chain has version {version}"
-        );
         self.check_signers(payment)?;
         let next_sequence = self.account.get_next_sequence(payment);
         ensure!(

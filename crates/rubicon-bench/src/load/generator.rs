@@ -143,7 +143,7 @@ impl ShardGenerator {
                 allow_gaps: true,
                 uses_key_sequence: false,
                 nonce: None,
-                max_fee: action.compute_default_max_fee(&self.config),
+                max_fee: Some(action.compute_default_max_fee(&self.config)),
                 expires_at_ms: now_unix_ms + FORWARDING_LIFETIME_MS,
                 reference: Vec::new(),
                 action,
@@ -217,7 +217,7 @@ impl ShardGenerator {
             allow_gaps: true,
             uses_key_sequence: false,
             nonce: None,
-            max_fee: action.compute_default_max_fee(&self.config),
+            max_fee: Some(action.compute_default_max_fee(&self.config)),
             expires_at_ms: (scheduled_unix_us / 1000)
                 .saturating_add_signed((state.class.ttl_s * 1e3) as i64),
             reference: Vec::new(),

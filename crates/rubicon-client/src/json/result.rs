@@ -190,9 +190,6 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::FeeTooHigh => {
             "the chain's fee exceeds the payment's max_fee, or, if it has none, ten times the lowest fee of the last 24 hours"
         }
-        Reason::UnsupportedFormat => {
-            "the chain has not activated a field of the payment: max_fee and uses_key_sequence need protocol version 3, and nonce, or uses_key_sequence without set_keys, needs version 4"
-        }
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",
     })

@@ -228,9 +228,6 @@ impl<E: Executor> Engine<E> {
             externals
                 .get(index + BATCH_LENGTH)
                 .inspect(|upcoming| prefetch_start(upcoming.as_ref()));
-            if !self.executor.supports_external(external) {
-                return Err(BuildError::UnsupportedExternal(E::get_id(external)));
-            }
             work = work.saturating_add(self.executor.declare_external(external).work);
             status.external_bytes += external.as_ref().len() as u64;
         }

@@ -35,7 +35,7 @@ pub(super) struct ChainJson {
     chain_id: Hash,
     name: String,
     shard_count: u8,
-    /// `max_fee` and `uses_key_sequence` need version 3, and `nonce` needs version 4.
+    /// The version of the rules in force.
     protocol_version: u32,
     /// The fee per transfer.
     fee: Amount,

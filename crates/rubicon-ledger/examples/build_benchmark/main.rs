@@ -90,7 +90,6 @@ const COSTLY: Shape = Shape {
 
 fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> PaymentsEngine {
     let executor = Payments {
-        protocol_version: rubicon_types::PROTOCOL_VERSION,
         issuer: None,
         fee_account: None,
         opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,

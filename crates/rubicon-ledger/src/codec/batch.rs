@@ -1,8 +1,8 @@
 //! Batches as they are streamed and logged.
 //!
 //! ```text
-//! batch     = (0x82 | 0x83 | 0x84) sender_count:varint account_index:varint{sender_count} row*
-//!           | payment*                    version 1, and wherever that is shorter
+//! batch     = 0x84 sender_count:varint account_index:varint{sender_count} row*
+//!           | payment*                    wherever that is shorter
 //! row       = flags:u8 fields [transfer_count:u8, if flags & 8] transfer{transfer_count} signature:64
 //!           | 0x80 length:varint payment
 //! transfer  = [is_repeated:u8] (recipient:32 | dictionary_index:varint) amount:varint
@@ -10,8 +10,6 @@
 //!
 //! Each row of the first form takes the next sender. Its first transfer has `is_repeated` in bit 4 of
 //! `flags`. The dictionary holds the batch's earlier recipients, in order of first appearance.
-//! The tag is 0x84 exactly if such a row has a `nonce`, and otherwise 0x83 if a payment has a `max_fee`.
-//! After 0x83, bit 5 of `flags` is ignored, and after 0x82 also bits 6 and 7.
 
 use std::collections::hash_map::Entry;
 
@@ -21,15 +19,13 @@ use rubicon_types::{Address, ByteReader, DecodeError, varint};
 
 use super::{
     check_expanded_size,
-    fields::{FieldCodec, HAS_NONCE, MAX_FEE_FLAGS, has_compact_fields},
+    fields::{FieldCodec, has_compact_fields},
     read_entry, read_number,
 };
 use crate::{SignedPayment, encode_payments, payment::SIGNATURE_BYTES};
 
-/// No payment starts with one of these bytes.
-const VERSION_2_TAG: u8 = 0x82;
-const VERSION_3_TAG: u8 = 0x83;
-const VERSION_4_TAG: u8 = 0x84;
+/// No payment starts with this byte.
+const COMPACT_TAG: u8 = 0x84;
 const HAS_TRANSFER_COUNT: u8 = 8;
 const IS_RECIPIENT_REPEATED: u8 = 16;
 const PLAIN_ROW: u8 = 0x80;
@@ -45,16 +41,7 @@ pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Optio
         fields: FieldCodec::default(),
         dictionary: HashMap::with_capacity(payments.len()),
     };
-    let has_max_fee = payments.iter().any(|payment| payment.max_fee().is_some());
-    let has_nonce =
-        (rows.clone()).any(|(payment, index)| index.is_some() && payment.nonce().is_some());
-    writer.output.push(if has_nonce {
-        VERSION_4_TAG
-    } else if has_max_fee {
-        VERSION_3_TAG
-    } else {
-        VERSION_2_TAG
-    });
+    writer.output.push(COMPACT_TAG);
     varint::write(&mut writer.output, indexes.len() as u64);
     for index in indexes {
         varint::write(&mut writer.output, index.into());
@@ -120,9 +107,7 @@ impl RowWriter {
 /// See [`Application::list_batch_accounts`](rubicon_engine::Application::list_batch_accounts).
 pub(crate) fn list_batch_accounts(batch: &[u8]) -> Result<Vec<u32>, DecodeError> {
     match batch {
-        [VERSION_2_TAG..=VERSION_4_TAG, rest @ ..] => {
-            read_sender_indexes(&mut ByteReader::new(rest))
-        }
+        [COMPACT_TAG, rest @ ..] => read_sender_indexes(&mut ByteReader::new(rest)),
         _ => Ok(Vec::new()),
     }
 }
@@ -148,15 +133,9 @@ pub(crate) fn expand_batch(
     senders: &[Address],
     max_bytes: usize,
 ) -> Result<Bytes, DecodeError> {
-    let [tag @ (VERSION_2_TAG..=VERSION_4_TAG), rest @ ..] = &batch[..] else {
+    let [COMPACT_TAG, rest @ ..] = &batch[..] else {
         return Ok(batch.clone());
     };
-    let ignored_flags = match *tag {
-        VERSION_2_TAG => MAX_FEE_FLAGS | HAS_NONCE,
-        VERSION_3_TAG => HAS_NONCE,
-        _ => 0,
-    };
-    let mut lacks_nonce = *tag == VERSION_4_TAG;
     let mut rows = RowReader {
         reader: ByteReader::new(rest),
         // A row with one transfer grows by about 60 bytes, or 84 if its recipient is repeated.
@@ -175,18 +154,13 @@ pub(crate) fn expand_batch(
             PLAIN_ROW => rows.expand_plain_row()?,
             flags => {
                 let sender = unused_senders.next().ok_or_else(describe_mismatch)?;
-                lacks_nonce &= flags & HAS_NONCE == 0;
-                rows.expand_row(flags & !ignored_flags, sender)?
+                rows.expand_row(flags, sender)?
             }
         }
         check_expanded_size(&rows.output, max_bytes)?;
     }
     match unused_senders.next() {
         Some(_) => Err(describe_mismatch()),
-        // Such a batch would be valid in version 3, but not for release 0.5.0.
-        None if lacks_nonce => Err(DecodeError(
-            "the tag is 0x84, but no row has a nonce".to_owned(),
-        )),
         None => Ok(rows.output.into()),
     }
 }

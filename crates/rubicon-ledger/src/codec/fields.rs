@@ -19,12 +19,9 @@ use crate::{
 
 const HAS_SEQUENCE_DELTA: u8 = 2;
 const HAS_REFERENCE: u8 = 4;
-/// The bit of a row's flags that protocol version 4 added.
-pub(super) const HAS_NONCE: u8 = 32;
+const HAS_NONCE: u8 = 32;
 const HAS_MAX_FEE: u8 = 64;
 const IS_MAX_FEE_CHANGED: u8 = 128;
-/// The bits of a row's flags that protocol version 3 added.
-pub(super) const MAX_FEE_FLAGS: u8 = HAS_MAX_FEE | IS_MAX_FEE_CHANGED;
 
 /// Whether [`FieldCodec`] restores `payment`: it writes no other action, no signers, and no `uses_key_sequence`.
 #[inline]

@@ -123,9 +123,6 @@ fn nonce_adds_only_its_own_bytes_to_a_compact_batch() {
         compress_batch(directory, &[payment])
     });
     assert_eq!(with_nonce.len(), plain.len() + 8);
-    // A process of release 0.5.0 refuses this tag, so it is invalid in a batch that it must read.
-    let retagged = Bytes::from([&with_nonce[..1], &plain[1..]].concat());
-    assert_eq!(expand_batch(directory, &retagged, MAX_BYTES), None);
 }
 
 #[test]
@@ -162,7 +159,7 @@ fn batch_matches_its_golden_bytes() {
     let (directory, block) = create_fixture();
     let (signature, closure) = ([0; 64], block.externals[3].as_bytes());
     let expected: [&[u8]; 13] = [
-        &[0x82, 3, 0, 2, 3],
+        &[0x84, 3, 0, 2, 3],
         &[1, 1, 0xd0, 0xa5, 0x01],
         &get_address(1).0,
         &[10],
@@ -193,7 +190,7 @@ fn repeated_max_fee_takes_no_bytes_in_a_batch() {
     });
     let signature = [0; 64];
     let expected: [&[u8]; 11] = [
-        &[0x83, 4, 0, 0, 0, 0],
+        &[0x84, 4, 0, 0, 0, 0],
         &[0xc1, 1, 0xd0, 0xa5, 0x01, 4],
         &get_address(1).0,
         &[10],
@@ -206,15 +203,6 @@ fn repeated_max_fee_takes_no_bytes_in_a_batch() {
         &signature,
     ];
     assert_eq!(compress_batch(&directory, &payments), expected.concat());
-}
-
-#[test]
-fn version_2_batch_ignores_the_flags_of_max_fee() {
-    let (directory, block) = create_fixture();
-    let mut batch = compress_batch(&directory, &block.externals).to_vec();
-    batch[5] |= 0xc0;
-    let expanded = expand_batch(&directory, &batch.into(), MAX_BYTES);
-    assert_eq!(expanded, Some(encode_payments(&block.externals)));
 }
 
 #[test]

@@ -16,7 +16,6 @@ use crate::checker::{Checker, sum_postings};
 
 pub const OPENING_BALANCE: u64 = 1_000_000;
 pub const EXECUTOR: Payments = Payments {
-    protocol_version: rubicon_types::PROTOCOL_VERSION,
     fee: 2,
     min_expiry_without_max_fee_ms: 0,
     max_payment_lifetime_ms: 1_000_000,

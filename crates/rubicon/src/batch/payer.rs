@@ -145,7 +145,6 @@ impl Payer<'_> {
                         terms
                             .max_fee
                             .is_none_or(|max_fee| max_fee >= sender.config.fee)
-                            && (terms.nonce.is_none() || sender.config.has_v4_rules())
                             && self.payments.can_sign(index, attempt.sequence, terms)
                     }
                 }
@@ -219,8 +218,8 @@ impl Payer<'_> {
         let max_expires_at_ms = self.client.estimate_time_ms().await + lifetime_ms;
         let terms = Terms {
             expires_at_ms: self.expiry_claims.claim_latest(max_expires_at_ms)?,
-            max_fee: (config.protocol_version >= 3).then_some(self.max_fee),
-            nonce: config.has_v4_rules().then(rand::random),
+            max_fee: Some(self.max_fee),
+            nonce: Some(rand::random()),
             signers: self.payments.source.list_signers(),
         };
         let first_sequence = (self.journal.state().find_free_sequence())
@@ -267,11 +266,9 @@ impl Payer<'_> {
     async fn prove_attempts(&mut self, attempts: &[RowAttempt]) -> Result<usize> {
         let (client, payments) = (self.client, self.payments);
         let signings = &self.journal.state().signings.clone();
-        let supports_nonce = client.get_revised_config().has_v4_rules();
         let (signed, unsigned): (Vec<_>, Vec<_>) = attempts.iter().partition(|(index, attempt)| {
             let terms = &signings[attempt.signing_index];
-            (terms.nonce.is_none() || supports_nonce)
-                && payments.can_sign(*index, attempt.sequence, terms)
+            payments.can_sign(*index, attempt.sequence, terms)
         });
         let mut final_count = self.send_attempts(&signed).await?;
         let mut lookups = futures::stream::iter(unsigned)

@@ -74,7 +74,7 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => arguments.api.run_command(async |client| {
             if arguments.max_fee.is_none() {
                 let config = client.fetch_config().await?;
-                content.max_fee = content.action.compute_default_max_fee(&config);
+                content.max_fee = Some(content.action.compute_default_max_fee(&config));
             }
             print_signed(client.chain_id(), &content)
         }),

@@ -89,8 +89,8 @@ fn reconfigure_refuses_limits_that_the_engine_would_lower() {
     let directory = create_directory(&[]);
     let devnet = Devnet::start(directory.path(), "--shards 1 --validators 1");
     let config = &devnet.deployment.genesis.config;
-    let [old_bounds, bounds] = [2, config.protocol_version]
-        .map(|version| SizeBounds::from_payment_rules(version, config.execution_rounds));
+    let old_bounds = SizeBounds::get_baseline(config.execution_rounds);
+    let bounds = rubicon_ledger::compute_size_bounds(config.execution_rounds);
     // The highest `max_open_ranges` that the chain itself accepts.
     let mut limits = config.limits.clone();
     while old_bounds.check_limits(&limits).is_ok() {

@@ -15,7 +15,6 @@ const SLICE_LENGTH: u32 = 400;
 /// Less than one slice.
 const LIMIT_BYTES: usize = 32 << 10;
 const EXECUTOR: Payments = Payments {
-    protocol_version: rubicon_types::PROTOCOL_VERSION,
     issuer: None,
     fee_account: None,
     opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,

@@ -7,9 +7,7 @@ use anyhow::{Context, Result, ensure};
 use rubicon_client::Client;
 use rubicon_deploy::files;
 use rubicon_ledger::check_recipient;
-use rubicon_types::{
-    Approval, ConfigChange, EpochStart, Hash, SecretKey, SignedConfigChange, SizeBounds,
-};
+use rubicon_types::{Approval, ConfigChange, EpochStart, Hash, SecretKey, SignedConfigChange};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -65,14 +63,13 @@ pub fn validate_change(change: &ConfigChange) -> Result<()> {
     change
         .next
         .limits
-        .check_payment_fits(change.next.protocol_version, change.next.execution_rounds)?;
+        .check_payment_fits(change.next.execution_rounds)?;
     change.validate()?;
     if change.next.limits != change.previous.limits {
         let next = &change.next;
         next.limits.check_queue_progress()?;
         // The chain checks only the smaller sizes of protocol version 2.
-        SizeBounds::from_payment_rules(next.protocol_version, next.execution_rounds)
-            .check_limits(&next.limits)?;
+        rubicon_ledger::compute_size_bounds(next.execution_rounds).check_limits(&next.limits)?;
     }
     let mut urls = (change.processes.iter()).filter_map(|process| process.api_url.as_deref());
     Ok(urls.try_for_each(Client::check_url)?)
