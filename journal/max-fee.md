@@ -37,8 +37,8 @@ show when it was sent. But it is refused while its expiry is over `max_payment_l
 | Refuse it above twice the lowest fee since its earliest sending | An ordinary change, such as the tests' from 1 to 7, would stop those signers for 24 hours |
 | The same, above ten times | Chosen. It is one comparison with the expiry, since only the last far lower fee matters |
 
-For now only honest owners apply the rule, and count a fee as replaced when they load the revision, which records no time. A Byzantine
-owner can evade that, so it must become a rule of execution in protocol version 5, with the time in the revision.
+The first fix was only in admission, because revisions had no time. A Byzantine owner could evade that, so from protocol version 5 on a revision
+records its master block's time and the executor applies the rule. Converted revisions have the time 0: with the upgrade's time, a steep increase of years ago would refuse payments for a day.
 
 ## Forwarding
 

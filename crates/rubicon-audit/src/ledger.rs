@@ -14,7 +14,7 @@ use rubicon_ledger::{
     SignedPayment, Transfer, TransferKind, get_fee_pool,
 };
 use rubicon_types::{
-    Address, Charge, Genesis, Hash, MoneyConfig, Revision, ShardId, merkle, state_tree,
+    Address, Charge, Genesis, Hash, MoneyConfig, Revision, Revisions, ShardId, merkle, state_tree,
 };
 
 use crate::state_root::compute_state_root;
@@ -87,6 +87,8 @@ pub(crate) struct Ledger {
     /// What the fee pool would pay out, without the fees of the current block.
     pub uncollected_fees: u64,
     fee: u64,
+    /// Each earlier fee, and the time of the revision that replaced it.
+    old_fees: Vec<(u64, u64)>,
     max_payment_lifetime_ms: u64,
     free_account_count: u64,
     min_opening_amount: u64,
@@ -113,6 +115,7 @@ impl Ledger {
             fee_pool: get_fee_pool(shard),
             uncollected_fees: 0,
             fee: genesis.config.fee,
+            old_fees: Vec::new(),
             max_payment_lifetime_ms: genesis.config.max_payment_lifetime_ms,
             free_account_count: genesis.config.free_account_count,
             min_opening_amount: genesis.config.min_opening_amount,
@@ -123,7 +126,17 @@ impl Ledger {
         }
     }
 
-    pub fn apply_revision(&mut self, revision: &Revision) {
+    /// Applies those of `revisions` up to `master_height` that are new.
+    pub fn apply_revisions(&mut self, revisions: &Revisions, master_height: u64) {
+        while let Some(revision) = (revisions.get_revision(self.old_fees.len() as u32 + 1))
+            .filter(|revision| revision.master_height <= master_height)
+        {
+            self.apply_revision(revision);
+        }
+    }
+
+    fn apply_revision(&mut self, revision: &Revision) {
+        self.old_fees.push((self.fee, revision.time_ms));
         (self.fee, self.money) = (revision.fee, revision.money.clone());
         if let Some(rule) = revision.opening_rule {
             (self.free_account_count, self.min_opening_amount) = rule;
@@ -338,10 +351,17 @@ impl Ledger {
         if payment.sequence() > next_sequence && !payment.allow_gaps() {
             return Outcome::SequenceGap;
         }
-        if payment
-            .max_fee()
-            .is_some_and(|max_fee| fee > max_fee.into())
-        {
+        let earliest_sending_ms =
+            (payment.expires_at_ms()).saturating_sub(self.max_payment_lifetime_ms);
+        let was_far_lower = |&(old_fee, replaced_at_ms): &(u64, u64)| {
+            earliest_sending_ms < replaced_at_ms
+                && u128::from(old_fee.max(1)) * 10 < self.fee.into()
+        };
+        let is_fee_too_high = match payment.max_fee() {
+            Some(max_fee) => fee > max_fee.into(),
+            None => fee > 0 && self.old_fees.iter().any(was_far_lower),
+        };
+        if is_fee_too_high {
             return Outcome::FeeTooHigh;
         }
         self.charge.sequence_count = payment.sequence() - next_sequence + 1;

@@ -1,7 +1,10 @@
 //! What a node needs from an application, besides its [`Executor`].
 
 use bytes::Bytes;
-use rubicon_types::{AccountState, Address, ByteReader, DecodeError, EpochConfig, Hash, Slice};
+use rubicon_types::{
+    AccountState, Address, BaseConfig, ByteReader, DecodeError, EpochConfig, Hash, ReplacedFee,
+    Revisions, ShardId, Slice,
+};
 
 use crate::{Block, Engine, Executor};
 
@@ -31,7 +34,7 @@ pub trait Application: Clone + Send + Sync + 'static {
     fn create_executor(&self, config: &EpochConfig) -> Self::Executor;
 
     /// Like [`create_executor`](Self::create_executor), for rules that depend on the chain's earlier
-    /// fees, oldest first.
+    /// fees, oldest first. Every executor that runs externals comes from here.
     fn create_revised_executor(
         &self,
         config: &EpochConfig,
@@ -253,13 +256,21 @@ pub trait Application: Clone + Send + Sync + 'static {
 /// The engine of the application `A`.
 pub type EngineOf<A> = Engine<<A as Application>::Executor>;
 
-/// A fee that was in force until a revision replaced it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReplacedFee {
-    /// See [`EpochConfig::fee`].
-    pub fee: u64,
-    /// No earlier than the time of the revision's master block.
-    pub replaced_at_ms: u64,
+/// The engine that executes the blocks of `shard`, in the epoch with `config`, whose parent has `parent_master_ref`.
+pub fn create_revised_engine<A: Application>(
+    application: &A,
+    shard: ShardId,
+    config: &BaseConfig,
+    revisions: &Revisions,
+    parent_master_ref: u64,
+) -> EngineOf<A> {
+    let replaced_fees = revisions.list_replaced_fees(config, parent_master_ref);
+    let config = revisions.revise_config(config, parent_master_ref);
+    Engine::new(
+        application.create_revised_executor(&config, &replaced_fees),
+        shard,
+        &config,
+    )
 }
 
 /// The fields of an external by which a mempool orders and expires it.

@@ -29,7 +29,7 @@ mod workers;
 
 pub use application::{
     AccountOf, AccountSummary, Application, Debit, EngineOf, ExternalOf, ExternalSummary,
-    HintedExternals, OutcomeClass, ReplacedFee, RuleViolation, SenderStatus,
+    HintedExternals, OutcomeClass, RuleViolation, SenderStatus, create_revised_engine,
 };
 pub use block::{Block, BlockInputs, Credit};
 pub use builder::{BuildStatus, QueueInputs};

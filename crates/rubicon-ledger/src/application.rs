@@ -2,13 +2,13 @@
 
 use bytes::Bytes;
 use rubicon_engine::{
-    AccountSummary, Application, Debit, OutcomeClass, ReplacedFee, RuleViolation, SenderStatus,
+    AccountSummary, Application, Debit, OutcomeClass, RuleViolation, SenderStatus,
 };
-use rubicon_types::{Address, DecodeError, EpochConfig, Hash, Slice};
+use rubicon_types::{Address, DecodeError, EpochConfig, Hash, ReplacedFee, Slice};
 
 use crate::{
     Account, Outcome, Payments, PaymentsBlock, RuleError, SignedPayment, codec, decode_payments,
-    executor::exceeds_max_fee, verify_payments, verify_payments_with_library,
+    verify_payments, verify_payments_with_library,
 };
 
 /// The part of [`DEBIT_WORK`](crate::DEBIT_WORK) that hashes, sorts and stores the credit. The rest lets
@@ -141,8 +141,7 @@ impl Application for PaymentsApplication {
 
     #[inline]
     fn exceeds_max_fee(executor: &Payments, payment: &SignedPayment) -> bool {
-        let fee = executor.compute_fee(payment);
-        exceeds_max_fee(payment, fee) || executor.exceeds_implicit_max_fee(payment, fee)
+        executor.exceeds_max_fee(payment, executor.compute_fee(payment))
     }
 
     #[inline]

@@ -1,7 +1,7 @@
 //! The rules of payments and transfers.
 
-use rubicon_engine::{Cost, Executor, Outbox, ReplacedFee, SizeBounds, SlotContext};
-use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer};
+use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
+use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer, ReplacedFee};
 
 use crate::{
     Account, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, OpeningRule, Outcome, SignedPayment,
@@ -40,12 +40,6 @@ pub fn list_credits(
         };
         (recipient.address, credit)
     })
-}
-
-/// Whether `fee`, which is `None` above 64 bits, exceeds the `max_fee` of `payment`.
-#[inline]
-pub(crate) fn exceeds_max_fee(payment: &SignedPayment, fee: Option<u64>) -> bool {
-    (payment.max_fee()).is_some_and(|max_fee| fee.is_none_or(|fee| fee > max_fee))
 }
 
 /// The payments executor, with the epoch's parameters that it needs.
@@ -96,16 +90,13 @@ impl Payments {
         }
     }
 
-    /// Whether `payment` has no `max_fee`, and `fee` is far above that at which it can have been sent.
+    /// Whether `fee`, which is `None` above 64 bits, exceeds the signed or implicit maximum of `payment`.
     #[inline]
-    pub(crate) fn exceeds_implicit_max_fee(
-        &self,
-        payment: &SignedPayment,
-        fee: Option<u64>,
-    ) -> bool {
-        payment.expires_at_ms() < self.min_expiry_without_max_fee_ms
-            && payment.max_fee().is_none()
-            && fee != Some(0)
+    pub(crate) fn exceeds_max_fee(&self, payment: &SignedPayment, fee: Option<u64>) -> bool {
+        match payment.max_fee() {
+            Some(max_fee) => fee.is_none_or(|fee| fee > max_fee),
+            None => payment.expires_at_ms() < self.min_expiry_without_max_fee_ms && fee != Some(0),
+        }
     }
 
     /// The work that `payment` counts against `max_external_work`.
@@ -164,7 +155,7 @@ impl Payments {
             return Outcome::SequenceGap;
         }
         let mut fee = self.compute_fee(payment);
-        if exceeds_max_fee(payment, fee) {
+        if self.exceeds_max_fee(payment, fee) {
             return Outcome::FeeTooHigh;
         }
         if account.can_underpay_fee(payment) {

@@ -56,7 +56,7 @@ pub enum Outcome {
     Invalid = 10,
     /// The signers are not enough of the sender's current keys.
     Unauthorized = 11,
-    /// The fee exceeds the payment's `max_fee`.
+    /// The fee exceeds the payment's `max_fee`; or, without one, ten times a fee at which it can have been sent.
     FeeTooHigh = 12,
 }
 

@@ -74,6 +74,7 @@ impl From<&Revision> for live::Revision {
                 currency: currency.map(|(code, decimals)| live::Currency { code, decimals }),
             },
             opening_rule: revision.opening_rule,
+            time_ms: 0,
         }
     }
 }

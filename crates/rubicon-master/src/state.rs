@@ -330,7 +330,8 @@ impl MasterState {
         if let Some(signed) = &block.config_change {
             let handover = self.prepare_handover(config, &signed.change);
             next.handover = Arc::new(handover.map_err(|error| create_error(error.0))?);
-            next.revisions.record_change(block.height, &signed.change);
+            next.revisions
+                .record_change(block.height, next.time_ms, &signed.change);
         } else if config.epoch != self.config.epoch {
             // A recovery cancels the prepared epoch, whose number it has taken.
             Arc::make_mut(&mut next.handover).pending = None;

@@ -69,7 +69,11 @@ pub async fn replay_block(
     }
     for (&master_height, final_block) in &chain.master_blocks {
         if let Some(signed) = &final_block.block.config_change {
-            chain.revisions.record_change(master_height, &signed.change);
+            chain.revisions.record_change(
+                master_height,
+                final_block.block.summarize().time_ms,
+                &signed.change,
+            );
         }
     }
     if let Some(epoch) = chain.finality.find_upgrade_epoch() {

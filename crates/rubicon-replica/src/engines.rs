@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rubicon_engine::{Application, Engine, EngineOf, ReplacedFee};
+use rubicon_engine::{Application, Engine, EngineOf, create_revised_engine};
 use rubicon_master::MasterState;
 use rubicon_types::{BaseConfig, ShardId};
 
@@ -74,29 +74,11 @@ impl<A: Application> EngineSelector<A> {
         );
         let mut cached = self.cached_engine.lock();
         if cached.0 != key {
-            let replaced_fees = list_replaced_fees(master, config, master_height);
-            let config = master.revisions.revise_config(config, master_height);
-            let executor = (self.application).create_revised_executor(&config, &replaced_fees);
-            *cached = (key, Arc::new(Engine::new(executor, self.shard, &config)));
+            let (application, revisions) = (&self.application, &master.revisions);
+            let engine =
+                create_revised_engine(application, self.shard, config, revisions, master_height);
+            *cached = (key, Arc::new(engine));
         }
         cached.1.clone()
     }
-}
-
-/// The fees before the one in force at `master_height`. A revision records no time, so each counts
-/// as replaced just now.
-fn list_replaced_fees(
-    master: &MasterState,
-    config: &BaseConfig,
-    master_height: u64,
-) -> Vec<ReplacedFee> {
-    let mut fee = config.to_unrevised_config().fee;
-    (1..)
-        .map_while(|number| master.revisions.get_revision(number))
-        .take_while(|revision| revision.master_height <= master_height)
-        .map(|revision| ReplacedFee {
-            fee: std::mem::replace(&mut fee, revision.fee),
-            replaced_at_ms: master.time_ms,
-        })
-        .collect()
 }

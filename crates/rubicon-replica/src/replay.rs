@@ -7,7 +7,7 @@ use std::{
 
 use rubicon_engine::{
     Application, BlockInputs, BuildError, Engine, EngineOf, InboundQueue, InboundSlice, PlanError,
-    Segment, ShardState,
+    Segment, ShardState, create_revised_engine,
 };
 use rubicon_master::{FinalMasterBlock, FinalityVerifier};
 use rubicon_store::{Location, RecordKey, Store};
@@ -103,10 +103,13 @@ impl<A: Application> StoredChain<A> {
             state.finalize_oldest();
         }
         let parent_master_ref = state.final_header().master_ref;
-        let config = self
-            .revisions
-            .revise_config(&epoch.config, parent_master_ref);
-        let engine = self.create_engine(&config, shard);
+        let engine = create_revised_engine(
+            &self.application,
+            shard,
+            &epoch.config,
+            &self.revisions,
+            parent_master_ref,
+        );
         let inputs = BlockInputs::from_header(header, stored.block.externals.to_vec());
         let mut queue = InboundQueue::default();
         let rebuilt = loop {

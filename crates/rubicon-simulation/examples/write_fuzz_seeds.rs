@@ -77,7 +77,7 @@ impl Corpus {
             &encode(&(1u8, summaries.collect::<Vec<_>>())),
         );
         let change = ConfigChange::new(node.master.epoch(), &state.revisions);
-        self.write_seed("master_data", &encode(&change.to_revision(1)));
+        self.write_seed("master_data", &encode(&change.to_revision(1, 1)));
         self.write_seed("master_data", &encode(&SignedConfigChange::from(change)));
         let start = EpochStart {
             previous_id: cluster.chain.chain_id,

@@ -14,8 +14,8 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use rubicon_audit::{Audit, AuditConfig, AuditReport, Entry, merge_summaries};
 use rubicon_consensus::{decode_vote, is_epoch_end_proposal};
-use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment};
-use rubicon_ledger::{Payments, PaymentsApplication, PaymentsEngine, PaymentsState};
+use rubicon_engine::{BlockInputs, InboundQueue, InboundSlice, Segment, create_revised_engine};
+use rubicon_ledger::{PaymentsApplication, PaymentsState};
 use rubicon_master::{MasterState, VoteSubject};
 use rubicon_network::Channel;
 use rubicon_network::simulated::Delivery;
@@ -341,11 +341,13 @@ fn replay_shard(
             header.master_ref < master_height,
             "{name} refers to a later master block"
         );
-        let config = (master.revisions).revise_config(
+        let engine = create_revised_engine(
+            &PaymentsApplication,
+            shard,
             &cluster.get_epoch(header.epoch).config,
+            &master.revisions,
             state.final_header().master_ref,
         );
-        let engine = PaymentsEngine::new(Payments::new(&config), shard, &config);
         let trace = engine.trace_block(
             state.final_header(),
             state.final_position(),

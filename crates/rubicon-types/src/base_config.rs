@@ -25,7 +25,7 @@ use crate::{
 pub struct BaseConfig {
     pub epoch: u32,
     pub protocol_version: u32,
-    fee: u64,
+    pub(crate) fee: u64,
     pub max_payment_lifetime_ms: u64,
     free_account_count: u64,
     min_opening_amount: u64,

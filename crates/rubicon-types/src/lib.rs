@@ -82,7 +82,9 @@ pub use position::{
     QueueKey,
 };
 pub use recovery_terms::{BlockCoverage, RecoveryTerms, ResendRule, SenderFilter, SignerKnowledge};
-pub use revision::{ConfigChange, MAX_REVISIONS, Revision, Revisions, SignedConfigChange};
+pub use revision::{
+    ConfigChange, MAX_REVISIONS, ReplacedFee, Revision, Revisions, SignedConfigChange,
+};
 pub use settlement::{
     CreditSet, SearchStep, SettlementBlock, SettlementError, SettlementProof, SettlementSearch,
     SourceBlock,

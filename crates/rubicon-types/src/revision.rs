@@ -36,6 +36,17 @@ pub struct Revision {
     /// Replaces [`EpochConfig::free_account_count`] and [`EpochConfig::min_opening_amount`]. Only a
     /// revision of protocol version 2 lacks it.
     pub opening_rule: Option<(u64, u64)>,
+    /// The time of that master block; 0 if it precedes protocol version 5.
+    pub time_ms: u64,
+}
+
+/// A fee that was in force until a revision replaced it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReplacedFee {
+    /// See [`EpochConfig::fee`].
+    pub fee: u64,
+    /// That revision's [`time_ms`](Revision::time_ms).
+    pub replaced_at_ms: u64,
 }
 
 /// Every revision of a chain, oldest first. They stay in force in later epochs.
@@ -77,6 +88,20 @@ impl Revisions {
         config
     }
 
+    /// The fees before the one of [`Self::revise_config`], oldest first.
+    pub fn list_replaced_fees(&self, config: &BaseConfig, master_height: u64) -> Vec<ReplacedFee> {
+        let mut fee = config.fee;
+        (self
+            .0
+            .iter()
+            .take_while(|revision| revision.master_height <= master_height))
+        .map(|revision| ReplacedFee {
+            fee: std::mem::replace(&mut fee, revision.fee),
+            replaced_at_ms: revision.time_ms,
+        })
+        .collect()
+    }
+
     /// The `limits` of [`Self::revise_config`], without a copy.
     pub fn find_limits<'a>(&'a self, config: &'a BaseConfig, master_height: u64) -> &'a Limits {
         (self.find_revision(master_height)).map_or(&config.limits, |revision| &revision.limits)
@@ -93,10 +118,10 @@ impl Revisions {
         self.0.push(revision);
     }
 
-    /// Adds the `change` in the master block at `master_height`, unless it is already here.
-    pub fn record_change(&mut self, master_height: u64, change: &ConfigChange) {
+    /// Adds the `change` in the master block at `master_height` and `time_ms`, unless it is already here.
+    pub fn record_change(&mut self, master_height: u64, time_ms: u64, change: &ConfigChange) {
         if change.revision > self.count() {
-            self.0.push(change.to_revision(master_height));
+            self.0.push(change.to_revision(master_height, time_ms));
         }
     }
 }
@@ -178,10 +203,11 @@ impl ConfigChange {
         }
     }
 
-    /// The revision that results if the master block at `master_height` includes this change.
-    pub fn to_revision(&self, master_height: u64) -> Revision {
+    /// The revision that results if the master block at `master_height` and `time_ms` includes this change.
+    pub fn to_revision(&self, master_height: u64, time_ms: u64) -> Revision {
         Revision {
             master_height,
+            time_ms,
             fee: self.next.fee,
             limits: self.next.limits.clone(),
             money: self.next.money.clone(),

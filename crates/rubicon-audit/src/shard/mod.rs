@@ -190,7 +190,7 @@ impl ShardAuditor {
         self.answers
             .start_block(master_height, header.chain_time_ms, &mut self.violations);
         if let Some(revision) = self.revisions.find_revision(self.parent.master_ref) {
-            self.ledger.apply_revision(revision);
+            (self.ledger).apply_revisions(&self.revisions, revision.master_height);
             self.limits = revision.limits.clone();
         }
         self.ledger.start_block();

@@ -1,7 +1,7 @@
 //! A change of the fee neither overcharges a payment nor locks an account.
 
 use rubicon_ledger::{Action, Outcome, PaymentContent, Payments};
-use rubicon_types::Limits;
+use rubicon_types::{Limits, ReplacedFee};
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
 
@@ -69,4 +69,51 @@ fn forwarding_account_keeps_the_current_fee() {
     chain.submit(2, create_rule(0));
     chain.drain();
     assert_eq!(chain.get_account(2).unwrap().forwarding(), None);
+}
+
+#[test]
+fn payment_without_max_fee_pays_at_most_ten_times_any_fee_at_which_it_can_have_been_sent() {
+    const LIFETIME_MS: u64 = EXECUTOR.max_payment_lifetime_ms;
+    const INCREASE_MS: u64 = 100;
+    for (old_fees, fee, expires_at_ms, max_fee, expected) in [
+        (&[1][..], 999_000, 5_000, None, Outcome::FeeTooHigh),
+        (&[1], 999_000, 5_000, Some(999_000), Outcome::Executed),
+        (&[1], 11, 5_000, None, Outcome::FeeTooHigh),
+        (&[1], 10, 5_000, None, Outcome::Executed),
+        (&[0], 10, 5_000, None, Outcome::Executed),
+        // Small steps add up.
+        (&[1, 5], 25, 5_000, None, Outcome::FeeTooHigh),
+        (&[1, 999_000], 2, 5_000, None, Outcome::Executed),
+        (
+            &[1],
+            11,
+            INCREASE_MS + LIFETIME_MS - 1,
+            None,
+            Outcome::FeeTooHigh,
+        ),
+        (&[1], 11, INCREASE_MS + LIFETIME_MS, None, Outcome::Executed),
+    ] {
+        let replaced_fees = Vec::from_iter(old_fees.iter().map(|&fee| ReplacedFee {
+            fee,
+            replaced_at_ms: INCREASE_MS,
+        }));
+        let executor = Payments { fee, ..EXECUTOR }.with_replaced_fees(&replaced_fees);
+        let mut chain = Chain::new(1, 2, executor, &Limits::default());
+        let content = PaymentContent {
+            max_fee,
+            expires_at_ms,
+            ..chain.create_content(0, create_transfers([(1, 1_000)]))
+        };
+        chain.submit_content(&content);
+        assert_eq!(
+            chain.run_tick()[0].outcomes,
+            [u8::from(expected)],
+            "{old_fees:?}, {fee}"
+        );
+        let debit = u64::from(expected == Outcome::Executed) * (1_000 + fee);
+        assert_eq!(
+            chain.get_account(0).unwrap().balance,
+            OPENING_BALANCE - debit
+        );
+    }
 }

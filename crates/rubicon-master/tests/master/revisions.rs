@@ -116,7 +116,7 @@ fn issuer_is_set_once_and_with_the_genesis_supply() {
     first
         .verify(&create_test_genesis(), &epoch, &revisions)
         .unwrap();
-    revisions.record_change(1, &first.change);
+    revisions.record_change(1, 0, &first.change);
     let error = create_change(&revisions, 2, 0)
         .change
         .validate()
@@ -186,7 +186,7 @@ fn change_and_revisions_keep_their_digests() {
     genesis.config.limits.max_account_work = 660_000;
     genesis.config.limits.max_external_bytes = 24 << 20;
     let signed = sign_change(create_fee_change(&genesis.first_epoch(), &revisions, 5), 3);
-    revisions.record_change(7, &signed.change);
+    revisions.record_change(7, 0, &signed.change);
     let digests = [
         signed.change.hash(),
         Hash::of(&encode(&signed)),
@@ -194,7 +194,7 @@ fn change_and_revisions_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[6106178ceaa5, e0373175743f, 782a95bc997f]"
+        "[6106178ceaa5, e0373175743f, b173e612c932]"
     );
 }
 
@@ -204,7 +204,7 @@ fn change_sets_the_opening_rule_and_needs_usable_limits() {
     change.next.free_account_count = 7;
     change.next.min_opening_amount = 9;
     assert_eq!(change.validate(), Ok(()));
-    assert_eq!(change.to_revision(5).opening_rule, Some((7, 9)));
+    assert_eq!(change.to_revision(5, 0).opening_rule, Some((7, 9)));
     change.next.limits.max_external_bytes = 24;
     assert!(change.validate().is_err());
 }
