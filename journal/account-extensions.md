@@ -19,6 +19,9 @@ make a capture declare the work of the longest list. Edits name single values, s
 Entries have fixed-width framing, which is canonical without a further check. Edits use varints, since nothing hashes them but their record.
 A plain account and its changes keep their bytes, so the opening states and chain ids of existing chains stay valid.
 
+An application can no longer choose its encoding: a checkpoint or a leaf must be readable without it. The escrow example's commit records gain from that. Its
+bound per message fell from the whole account, 3,604 bytes, to 82. The first byte of an account with extensions is one that no old account had, so neither can be misread as the other.
+
 ## Counters
 
 A key change already had its own counter, behind tests of one flag in six places. They are now exhaustive matches on `Counter`.

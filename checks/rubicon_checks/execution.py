@@ -8,7 +8,6 @@ from .payments import (
     Json,
     decode_address,
     encode_address,
-    encode_keys,
     get_invalid_reason,
     get_signatures,
     is_curve_point,
@@ -38,23 +37,22 @@ class Account:
         return self.next_key_sequence if payment.get("uses_key_sequence") else self.next_sequence
 
     def encode(self) -> bytes:
-        flags, extension = int(self.is_closed), b""
+        values = {1: b""} if self.is_closed else {}
         if rule := self.forwarding:
-            flags |= 2
-            extension += decode_address(rule["to"]) + struct.pack("<H", rule["share_basis_points"])
+            values[2] = decode_address(rule["to"]) + struct.pack("<H", rule["share_basis_points"])
         if self.digest:
-            flags |= 4
-            extension += self.digest
+            values[3] = self.digest
         if self.minted or self.burned:
-            flags |= 32
-            extension += self.minted.to_bytes(16, "little") + self.burned.to_bytes(16, "little")
-        if self.next_key_sequence:
-            flags |= 128
-            extension += struct.pack("<QQ", self.next_key_sequence, self.payment_sequence)
+            values[4] = self.minted.to_bytes(16, "little") + self.burned.to_bytes(16, "little")
         if self.key_set:
-            flags |= 64
-            extension += bytes([self.key_set["threshold"]]) + encode_keys(self.key_set["keys"])
-        return struct.pack("<BQQ", flags, self.balance, self.next_sequence) + extension
+            keys = sorted(map(decode_address, self.key_set["keys"]))
+            values[5] = struct.pack("<BI", self.key_set["threshold"], len(keys)) + b"".join(keys)
+        if self.next_key_sequence:
+            values[6] = struct.pack("<QQ", self.next_key_sequence, self.payment_sequence)
+        entries = b"".join(struct.pack("<BQH", tag, 0, len(v)) + v for tag, v in values.items())
+        if not entries:
+            return struct.pack("<BQQ", 0, self.balance, self.next_sequence)
+        return struct.pack("<BQQI", 16, self.balance, self.next_sequence, len(entries)) + entries
 
 
 def get_amount(payment: Json) -> int:

@@ -19,11 +19,12 @@ use rubicon_types::{
 
 use crate::state_root::compute_state_root;
 
-const CLOSED_FLAG: u8 = 1;
-const FORWARDING_FLAG: u8 = 2;
-const ISSUANCE_FLAG: u8 = 32;
-const KEYS_FLAG: u8 = 64;
-const KEY_CHANGES_FLAG: u8 = 128;
+const EXTENSIONS_FLAG: u8 = 16;
+const CLOSED_TAG: u8 = 1;
+const FORWARDING_TAG: u8 = 2;
+const ISSUANCE_TAG: u8 = 4;
+const KEYS_TAG: u8 = 5;
+const KEY_COUNTER_TAG: u8 = 6;
 const ADDRESS_BUCKET_COUNT: usize = 4096;
 
 /// Whether the y coordinate of `address`, modulo 2^255 - 19, is that of a point of small order.
@@ -226,36 +227,67 @@ impl Ledger {
         let mut leaves = vec![[0; state_tree::LEAF_BYTES]; self.accounts.len()];
         let mut encoding = Vec::new();
         for (address, account) in &self.accounts {
-            let rule = self.rules.get(address).copied().unwrap_or_default();
+            let extensions = self.encode_extensions(address);
             encoding.clear();
-            encoding.push(if rule.is_closed { CLOSED_FLAG } else { 0 });
+            encoding.push(if extensions.is_empty() {
+                0
+            } else {
+                EXTENSIONS_FLAG
+            });
             encoding.extend(account.balance.to_le_bytes());
             encoding.extend(account.next_sequence.to_le_bytes());
-            if rule.share_basis_points > 0 {
-                encoding[0] |= FORWARDING_FLAG;
-                encoding.extend(rule.target.0);
-                encoding.extend(rule.share_basis_points.to_le_bytes());
-            }
-            if let Some(totals) = self.issuances.get(address) {
-                encoding[0] |= ISSUANCE_FLAG;
-                encoding.extend(
-                    [totals.minted, totals.burned]
-                        .map(u128::to_le_bytes)
-                        .concat(),
-                );
-            }
-            if let Some(counters) = self.key_changes.get(address) {
-                encoding[0] |= KEY_CHANGES_FLAG;
-                encoding.extend(counters.map(u64::to_le_bytes).concat());
-            }
-            if let Some(KeySet { threshold, keys }) = self.key_sets.get(address) {
-                encoding[0] |= KEYS_FLAG;
-                encoding.extend([*threshold, keys.len() as u8]);
-                encoding.extend(keys.iter().flat_map(|key| key.0));
+            if !extensions.is_empty() {
+                encoding.extend((extensions.len() as u32).to_le_bytes());
+                encoding.extend(extensions);
             }
             leaves[account.index] = state_tree::encode_leaf(address, &encoding);
         }
         compute_state_root(leaves)
+    }
+
+    fn encode_extensions(&self, address: &Address) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let mut add_entry = |tag: u8, fields: &[&[u8]]| {
+            let value = fields.concat();
+            bytes.push(tag);
+            bytes.extend(0u64.to_le_bytes());
+            bytes.extend((value.len() as u16).to_le_bytes());
+            bytes.extend(value);
+        };
+        let rule = self.rules.get(address).copied().unwrap_or_default();
+        if rule.is_closed {
+            add_entry(CLOSED_TAG, &[]);
+        }
+        if rule.share_basis_points > 0 {
+            add_entry(
+                FORWARDING_TAG,
+                &[&rule.target.0, &rule.share_basis_points.to_le_bytes()],
+            );
+        }
+        if let Some(totals) = self.issuances.get(address) {
+            add_entry(
+                ISSUANCE_TAG,
+                &[&totals.minted.to_le_bytes(), &totals.burned.to_le_bytes()],
+            );
+        }
+        if let Some(KeySet { threshold, keys }) = self.key_sets.get(address) {
+            let key_bytes = Vec::from_iter(keys.iter().flat_map(|key| key.0));
+            add_entry(
+                KEYS_TAG,
+                &[
+                    &[*threshold],
+                    &(keys.len() as u32).to_le_bytes(),
+                    &key_bytes,
+                ],
+            );
+        }
+        if let Some(counters) = self.key_changes.get(address) {
+            add_entry(
+                KEY_COUNTER_TAG,
+                &[counters.map(u64::to_le_bytes).as_flattened()],
+            );
+        }
+        bytes
     }
 
     pub fn compute_addresses_root(&self) -> Hash {

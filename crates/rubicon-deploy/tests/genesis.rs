@@ -13,7 +13,7 @@ use rubicon_deploy::{
 };
 use rubicon_ledger::{PaymentsState, TestAccounts};
 use rubicon_types::{
-    Membership, NodeId, PROTOCOL_VERSION, Role, ShardId, SizeBounds, VoteScheme, derive_account_key,
+    Membership, NodeId, Role, ShardId, SizeBounds, VoteScheme, derive_account_key,
 };
 use tempfile::TempDir;
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rubicon_types::{
-    AccountState, Address, BaseConfig, ByteReader, DecodeError, EpochConfig, Hash, ReplacedFee,
+    AccountParts, Address, BaseConfig, ByteReader, DecodeError, EpochConfig, Hash, ReplacedFee,
     Revisions, ShardId, Slice,
 };
 

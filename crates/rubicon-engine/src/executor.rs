@@ -53,7 +53,7 @@ pub fn derive_size_bounds(
 pub trait Executor: Send + Sync + 'static {
     /// A client's message. `as_ref` returns its self-delimiting encoding, below 64 KiB.
     type External: AsRef<[u8]> + Clone + Debug + Send + Sync;
-    /// The application's view of one account. The engine stores only its [parts](AccountState::as_parts).
+    /// The application's view of one account. The engine stores only its [parts](crate::AccountParts::as_parts).
     type Account: AccountState;
 
     /// The account on which `external` runs. For a delegated external, that is not the signer's.

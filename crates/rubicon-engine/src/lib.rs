@@ -40,7 +40,8 @@ pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext, de
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use record::decode_record_header;
 pub use rubicon_types::{
-    AccountState, Extension, ExtensionEntry, Extensions, PlainAccount, SizeBounds, varint,
+    AccountParts, AccountState, Extension, ExtensionEntry, Extensions, PlainAccount, SizeBounds,
+    varint,
 };
 pub use state::{AccountDirectory, PartialAbsenceProof, ShardState, StateSnapshot};
 pub use workers::SlotPool;

@@ -1,9 +1,8 @@
 //! A payments account: its plain part, and typed access to its extensions.
 
-mod flag_encoding;
-
 use rubicon_types::{
-    AccountState, ByteReader, DecodeError, ExtensionEntry, Extensions, Hash, PlainAccount,
+    AccountParts, AccountState, ByteReader, DecodeError, ExtensionEntry, Extensions, Hash,
+    PlainAccount,
 };
 
 use crate::{
@@ -79,7 +78,7 @@ impl Account {
     }
 }
 
-impl AccountState for Account {
+impl AccountParts for Account {
     #[inline]
     fn from_parts(plain: PlainAccount, extensions: Extensions) -> Self {
         Self {
@@ -100,31 +99,5 @@ impl AccountState for Account {
 
     fn check_extension(entry: ExtensionEntry<'_>) -> Result<(), DecodeError> {
         check_extension(entry)
-    }
-
-    #[inline]
-    fn write_to(&self, output: &mut Vec<u8>) {
-        match self.extensions.is_empty() {
-            true => self.as_parts().0.write_to(output),
-            false => flag_encoding::write_account(self, output),
-        }
-    }
-
-    #[inline]
-    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        flag_encoding::read_account(reader)
-    }
-
-    #[inline]
-    fn write_change(&self, old: &Self, output: &mut Vec<u8>) {
-        match self.extensions == old.extensions {
-            true => (self.as_parts().0).write_change(&old.as_parts().0, output),
-            false => flag_encoding::write_change(self, old, output),
-        }
-    }
-
-    #[inline]
-    fn read_change(old: &Self, reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        flag_encoding::read_change(old, reader)
     }
 }

@@ -40,7 +40,8 @@ fn hash_name(name: &[u8], account: &Address) -> Address {
 
 /// What an account's last payment under [`Counter::Keys`] left.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct KeyCounter {
+pub struct KeyCounter {
+    /// See [`Account::next_key_sequence`].
     pub next_sequence: u64,
     /// The account's `next_sequence` at that time, or 0 if it was no key change.
     pub payment_sequence: u64,

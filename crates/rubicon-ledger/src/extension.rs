@@ -12,7 +12,7 @@ macro_rules! define_extensions {
             const TAG: u8 = $tag;
         })*
 
-        /// See [`AccountState::check_extension`](rubicon_types::AccountState::check_extension).
+        /// See [`AccountParts::check_extension`](rubicon_types::AccountParts::check_extension).
         #[deny(unreachable_patterns, reason = "tags must be distinct")]
         pub(crate) fn check_extension(entry: ExtensionEntry<'_>) -> Result<(), DecodeError> {
             match entry.tag {
@@ -40,11 +40,11 @@ define_extensions! {
 
 /// Credits to the account bounce.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Closed;
+pub struct Closed;
 
 /// The result of the last message's execution rounds.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Digest(pub Hash);
+pub struct Digest(pub Hash);
 
 /// Sends a share of each credit on to another account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

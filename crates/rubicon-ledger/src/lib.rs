@@ -45,10 +45,10 @@ pub use action::{Action, ActionKind, MAX_TRANSFERS, Recipient};
 pub use application::PaymentsApplication;
 pub use content::PaymentContent;
 pub use cost::{compute_size_bounds, declare_work};
-pub use counter::Counter;
+pub use counter::{Counter, KeyCounter};
 #[cfg(feature = "executor")]
 pub use executor::{Payments, list_credits};
-pub use extension::{ForwardingRule, Issuance, MAX_ACCOUNT_BYTES};
+pub use extension::{Closed, Digest, ForwardingRule, Issuance, MAX_ACCOUNT_BYTES};
 pub use external_groups::verify_external_groups;
 pub use fee_pool::get_fee_pool;
 pub use keys::{AccountSigner, KeySet, MAX_KEYS};

@@ -36,5 +36,5 @@ pub use recoverable::Recoverable;
 pub use sources::{SourceOptions, Sources};
 pub use survey::{BlockReport, BranchReport, Choice, Report, SourceReport, Survey};
 pub use upgrade::{
-    UnchangedFormats, Upgradable, abandon_upgrade, needs_upgrade, upgrade_local_chain,
+    OldAccount, UnchangedMessages, Upgradable, abandon_upgrade, needs_upgrade, upgrade_local_chain,
 };

@@ -37,7 +37,7 @@ impl PlainAccount {
 /// The state may keep the two parts anywhere, and builds this value whenever a message or a reader needs
 /// it. So an application can add an extension without a change of the state, and the reverse. A new
 /// account starts as the default value, whose parts must be the default ones.
-pub trait AccountState: Clone + Debug + Default + PartialEq + Send + Sync + 'static {
+pub trait AccountParts: Clone + Debug + Default + PartialEq + Send + Sync + 'static {
     /// The inverse of [`as_parts`](Self::as_parts).
     fn from_parts(plain: PlainAccount, extensions: Extensions) -> Self;
 
@@ -48,7 +48,10 @@ pub trait AccountState: Clone + Debug + Default + PartialEq + Send + Sync + 'sta
     fn check_extension(entry: ExtensionEntry<'_>) -> Result<(), DecodeError> {
         Err(entry.describe_unknown_tag())
     }
+}
 
+/// The encodings of an account, which are the same in every application.
+pub trait AccountState: AccountParts {
     /// Appends the canonical, self-delimiting encoding.
     #[inline]
     fn write_to(&self, output: &mut Vec<u8>) {
@@ -112,7 +115,9 @@ pub trait AccountState: Clone + Debug + Default + PartialEq + Send + Sync + 'sta
     }
 }
 
-impl AccountState for PlainAccount {
+impl<A: AccountParts> AccountState for A {}
+
+impl AccountParts for PlainAccount {
     fn from_parts(plain: PlainAccount, _extensions: Extensions) -> Self {
         plain
     }

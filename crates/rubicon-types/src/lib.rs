@@ -44,7 +44,7 @@ pub mod v1;
 pub mod varint;
 
 pub use absence::AbsenceProof;
-pub use account_state::{AccountState, PlainAccount};
+pub use account_state::{AccountParts, AccountState, PlainAccount};
 pub use address::{Address, AddressError};
 pub use address_filter::{AddressDigest, AddressFilter};
 pub use approval::{Approval, compute_quorum};

@@ -1,34 +1,23 @@
 //! Connects the messages and the executor to a node.
 
 use bytes::Bytes;
-use rubicon_engine::{Application, Debit, OutcomeClass};
-use rubicon_recovery::{Recoverable, UnchangedFormats, Upgradable};
-use rubicon_types::{DecodeError, EpochConfig, Genesis, Hash};
+use rubicon_engine::{Application, Debit, ExtensionEntry, OutcomeClass, PlainAccount};
+use rubicon_recovery::Recoverable;
+use rubicon_types::{DecodeError, EpochConfig, Hash};
 
-use crate::{Account, Action, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
+use crate::{Action, Escrow, EscrowExecutor, MAX_ESCROWS, Outcome, SignedMessage};
 
 #[derive(Clone, Copy, Debug)]
 pub struct EscrowApplication;
 
 impl Recoverable for EscrowApplication {}
 
-impl Upgradable for EscrowApplication {
-    type Legacy = UnchangedFormats<Self>;
-
-    fn create_legacy(&self, genesis: &Genesis) -> Self::Legacy {
-        UnchangedFormats::new(self, genesis)
-    }
-
-    fn convert_account(account: Account) -> Account {
-        account
-    }
-}
-
 impl Application for EscrowApplication {
     type Executor = EscrowExecutor;
 
-    // Two integers and a length, then each escrow's id, payee, amount and deadline.
-    const MAX_ACCOUNT_BYTES: u64 = 20 + 56 * MAX_ESCROWS as u64;
+    const MAX_ACCOUNT_BYTES: u64 = PlainAccount::count_encoded_bytes(
+        MAX_ESCROWS * (ExtensionEntry::FRAMING_BYTES + size_of::<Escrow>()),
+    ) as u64;
 
     fn create_executor(&self, config: &EpochConfig) -> EscrowExecutor {
         EscrowExecutor { fee: config.fee }

@@ -2,19 +2,19 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_engine::{
-    AccountState, Application, Cost, Executor, Extension, ExtensionEntry, Extensions, Outbox,
-    PlainAccount, SizeBounds, SlotContext, derive_size_bounds,
+    AccountParts, Cost, Executor, Extension, ExtensionEntry, Extensions, Outbox, PlainAccount,
+    SizeBounds, SlotContext, derive_size_bounds,
 };
-use rubicon_types::{
-    Address, ByteReader, CREDIT_WORK, DEBIT_WORK, DecodeError, Hash, decode, encode,
-};
+use rubicon_types::{Address, CREDIT_WORK, DEBIT_WORK, DecodeError, Hash, decode, encode};
 
-use crate::{Action, Content, EscrowApplication, SignedMessage};
+use crate::{Action, Content, SignedMessage};
 
 /// The limit on an account's open escrows, which bounds its size.
 pub const MAX_ESCROWS: usize = 64;
 /// The work of a message relative to a payment's. A full account has 3 KB to copy and hash.
 const WORK_FACTOR: u64 = 10;
+/// The flags and two differences; then the count of edits, and one's tag, id, length and escrow.
+const MAX_CHANGE_BYTES: u64 = 21 + 13 + size_of::<Escrow>() as u64;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Account {
@@ -35,7 +35,7 @@ impl Extension for Escrow {
     const TAG: u8 = 1;
 }
 
-impl AccountState for Account {
+impl AccountParts for Account {
     fn from_parts(plain: PlainAccount, extensions: Extensions) -> Self {
         Self {
             balance: plain.balance,
@@ -54,30 +54,6 @@ impl AccountState for Account {
 
     fn check_extension(entry: ExtensionEntry<'_>) -> Result<(), DecodeError> {
         entry.decode_value::<Escrow>().map(drop)
-    }
-
-    fn write_to(&self, output: &mut Vec<u8>) {
-        let escrows = Vec::from_iter(self.extensions.list::<Escrow>());
-        output.extend(encode(&(self.balance, self.next_sequence, escrows)));
-    }
-
-    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        let (balance, next_sequence, escrows): (_, _, Vec<(u64, Escrow)>) = reader.read_borsh()?;
-        let mut extensions = Extensions::default();
-        (escrows.into_iter()).for_each(|(id, escrow)| extensions.set_by_id(id, Some(escrow)));
-        Ok(Self {
-            balance,
-            next_sequence,
-            extensions,
-        })
-    }
-
-    fn write_change(&self, _old: &Self, output: &mut Vec<u8>) {
-        self.write_to(output);
-    }
-
-    fn read_change(_old: &Self, reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
-        Self::read_from(reader)
     }
 }
 
@@ -131,13 +107,8 @@ impl Executor for EscrowExecutor {
             work: WORK_FACTOR * DEBIT_WORK,
             max_emitted: 1,
         };
-        // A change records the whole account, and a payload is one amount.
-        derive_size_bounds(
-            EscrowApplication::MAX_ACCOUNT_BYTES,
-            8,
-            release,
-            self.declare_internal(&[]),
-        )
+        // A payload is one amount.
+        derive_size_bounds(MAX_CHANGE_BYTES, 8, release, self.declare_internal(&[]))
     }
 
     fn execute_external(

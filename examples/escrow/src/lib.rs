@@ -5,6 +5,7 @@ mod application;
 mod client;
 mod executor;
 mod message;
+mod upgrade;
 
 pub use application::EscrowApplication;
 pub use client::{sign_action, wait_for_balance};

@@ -3,8 +3,14 @@
 use std::collections::BTreeMap;
 
 use rand::{SeedableRng, rngs::StdRng};
-use rubicon_ledger::{Account, PaymentsState};
-use rubicon_types::{AccountState, Extensions, Limits, PlainAccount, ShardId};
+use rubicon_ledger::{
+    Account, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet, MAX_ACCOUNT_BYTES,
+    MAX_KEYS, PaymentsState,
+};
+use rubicon_types::{
+    AccountParts, AccountState, Address, ByteReader, Extensions, Hash, Limits, PlainAccount,
+    ShardId,
+};
 
 use crate::harness::{Chain, EXECUTOR};
 
@@ -45,4 +51,107 @@ fn columns_and_a_side_table_of_bytes_restore_the_state() {
     assert_eq!(compute_root(&side_table), state.final_header().state_root);
     side_table.pop_first();
     assert_ne!(compute_root(&side_table), state.final_header().state_root);
+}
+
+fn encode_entry(tag: u8, value: &[u8]) -> Vec<u8> {
+    [
+        &[tag][..],
+        &[0; 8],
+        &(value.len() as u16).to_le_bytes(),
+        value,
+    ]
+    .concat()
+}
+
+fn encode_account(entries: &[u8]) -> Vec<u8> {
+    let numbers = [9, 8].map(u64::to_le_bytes).concat();
+    [
+        &[16][..],
+        &numbers,
+        &(entries.len() as u32).to_le_bytes(),
+        entries,
+    ]
+    .concat()
+}
+
+#[test]
+fn largest_account_and_its_change_keep_their_encodings() {
+    let keys = Vec::from_iter((0..MAX_KEYS as u8).map(|byte| Address([byte; 32])));
+    let key_bytes = Vec::from_iter(keys.iter().flat_map(|key| key.0));
+    let mut extensions = Extensions::default();
+    extensions.set(Some(KeyCounter {
+        next_sequence: 5,
+        payment_sequence: 6,
+    }));
+    extensions.set(Some(KeySet::new(2, keys)));
+    extensions.set(Some(Issuance {
+        minted: 7,
+        burned: 4,
+    }));
+    extensions.set(Some(Digest(Hash([2; 32]))));
+    extensions.set(Some(ForwardingRule {
+        target: Address([1; 32]),
+        share_basis_points: 0x103,
+    }));
+    extensions.set(Some(Closed));
+    let old = Account::from_parts(
+        PlainAccount {
+            balance: 9,
+            next_sequence: 8,
+        },
+        extensions.clone(),
+    );
+    let entries = [
+        encode_entry(1, &[]),
+        encode_entry(2, &[&[1; 32][..], &[3, 1]].concat()),
+        encode_entry(3, &[2; 32]),
+        encode_entry(4, &[7, 4].map(u128::to_le_bytes).concat()),
+        encode_entry(5, &[&[2, 8, 0, 0, 0][..], &key_bytes].concat()),
+        encode_entry(6, &[5, 6].map(u64::to_le_bytes).concat()),
+    ];
+    let bytes = encode_account(&entries.concat());
+    assert_eq!(
+        (old.to_bytes(), bytes.len()),
+        (bytes.clone(), MAX_ACCOUNT_BYTES)
+    );
+    assert_eq!(Account::from_bytes(&bytes).as_ref(), Ok(&old));
+
+    extensions.set::<ForwardingRule>(None);
+    extensions.set(Some(Digest(Hash([3; 32]))));
+    let new = Account::from_parts(
+        PlainAccount {
+            balance: 7,
+            next_sequence: 9,
+        },
+        extensions,
+    );
+    let mut change = Vec::new();
+    new.write_change(&old, &mut change);
+    assert_eq!(
+        change,
+        [&[40, 3, 2, 2, 2, 0, 0, 3, 0, 33][..], &[3; 32]].concat()
+    );
+    assert_eq!(
+        Account::read_change(&old, &mut ByteReader::new(&change)),
+        Ok(new)
+    );
+}
+
+#[test]
+fn unknown_tags_and_second_encodings_of_an_account_are_refused() {
+    for (bytes, expected) in [
+        (
+            encode_account(&encode_entry(200, &[])),
+            "tag 200 is unknown",
+        ),
+        (
+            encode_account(&encode_entry(1, &[0])),
+            "account extension 1:",
+        ),
+        (encode_account(&[]), "has none"),
+        ([&[1][..], &[0; 16]].concat(), "account flags are 1"),
+    ] {
+        let error = Account::from_bytes(&bytes).unwrap_err();
+        assert!(error.0.contains(expected), "{error}");
+    }
 }

@@ -2,12 +2,12 @@
 
 use rubicon_engine::{Application, Executor};
 use rubicon_ledger::{
-    Account, AccountSigner, Action, Counter, KeySet, Outcome, PaymentContent, Payments,
+    Account, AccountSigner, Action, Counter, KeyCounter, KeySet, Outcome, PaymentContent, Payments,
     PaymentsApplication, Recipient, SignedPayment, Verdict, decide_payment, decode_payments,
     encode_payments, is_expired_unused, verify_payments, verify_payments_with_library,
 };
 use rubicon_types::{
-    AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
+    AccountParts, AccountState, Address, ByteReader, Hash, Limits, Signature, derive_account_key,
 };
 
 use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_address, seal};
@@ -122,7 +122,7 @@ fn id_covers_the_signers_and_every_signature_is_checked_and_committed() {
 }
 
 #[test]
-fn signers_issuance_and_key_sets_keep_their_encodings() {
+fn signers_mints_burns_and_key_changes_keep_their_encodings() {
     let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
     let (address, amount) = (Address([7; 32]), 9u64);
     let (key, integer) = (&address.0[..], &amount.to_le_bytes()[..]);
@@ -143,12 +143,6 @@ fn signers_issuance_and_key_sets_keep_their_encodings() {
         assert_eq!(bytes[..2], [1, 3]);
         assert_eq!(bytes[51..], [&expected[..], &[1], key, &[8; 64]].concat());
     }
-    let totals = [5, 2].map(u128::to_le_bytes).concat();
-    let bytes = [&[96], integer, integer, &totals, &[1, 1], key].concat();
-    let account = Account::from_bytes(&bytes).unwrap();
-    assert_eq!(account.issuance().compute_supply(10), Some(13));
-    assert_eq!(account.key_set(), Some(KeySet::new(1, vec![address])));
-    assert_eq!(account.to_bytes(), bytes);
 }
 
 /// A change of account 0 to its own key, so that it stays authorized after it has run.
@@ -182,10 +176,10 @@ fn key_change_runs_once_after_payments_took_the_numbers_and_the_balance() {
     assert_eq!(block.get_outcome_leaf(2).fee, 1);
 
     let account = chain.get_account(0).unwrap();
-    let integers = [0, 2, 2, 2].map(u64::to_le_bytes).concat();
-    let bytes = [&[192], &integers[..], &[1, 1], &get_address(0).0].concat();
-    assert_eq!(account.to_bytes(), bytes);
-    assert_eq!(Account::from_bytes(&bytes).as_ref(), Ok(account));
+    let counter: KeyCounter = account.as_parts().1.get().unwrap();
+    assert_eq!((account.balance, account.next_sequence), (0, 2));
+    assert_eq!((counter.next_sequence, counter.payment_sequence), (2, 2));
+    assert_eq!(account.key_set(), Some(KeySet::new(1, list_keys(&[0]))));
     let (old, mut change) = (Account::new(OPENING_BALANCE), Vec::new());
     account.write_change(&old, &mut change);
     assert_eq!(

@@ -1,9 +1,15 @@
 //! What an upgrade needs from an application.
 
+use std::marker::PhantomData;
+
 use bytes::Bytes;
-use rubicon_engine::{AccountOf, AccountState, Application, Executor, Outbox};
-use rubicon_ledger::{Account, PaymentsApplication};
-use rubicon_legacy::{Application as _, External, payments};
+use rubicon_engine::{
+    AccountOf, AccountParts, Application, Executor, Extensions, Outbox, PlainAccount,
+};
+use rubicon_ledger::{
+    Account, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet, PaymentsApplication,
+};
+use rubicon_legacy::{External, payments};
 use rubicon_types::{Address, ByteReader, DecodeError, Genesis, Hash};
 
 /// The limit of the old versions on a batch's concatenated externals.
@@ -11,7 +17,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 
 /// An application with chains of protocol versions 1 to 4.
 pub trait Upgradable: Application {
-    /// Its formats in those versions; usually [`UnchangedFormats`].
+    /// Its formats in those versions; usually [`UnchangedMessages`].
     type Legacy: rubicon_legacy::Application<Account: Send + Sync> + Send + Sync;
 
     /// The reader of the chain with `genesis`.
@@ -32,34 +38,80 @@ impl Upgradable for PaymentsApplication {
     }
 
     fn convert_account(account: payments::Account) -> Account {
-        let mut bytes = Vec::new();
-        payments::Payments.write_account(&account, &mut bytes);
-        Account::from_bytes(&bytes).expect("both encodings of an account are equal")
+        let mut extensions = Extensions::default();
+        if let Some(old) = account.extension {
+            // Without `..`, no field can be forgotten.
+            let payments::Extension {
+                is_closed,
+                forwarding,
+                digest,
+                issuance,
+                key_sequence,
+                key_set,
+            } = *old;
+            extensions.set(is_closed.then_some(Closed));
+            extensions.set(
+                forwarding.map(|(target, share_basis_points)| ForwardingRule {
+                    target,
+                    share_basis_points,
+                }),
+            );
+            extensions.set(digest.map(Digest));
+            extensions.set(issuance.map(|(minted, burned)| Issuance { minted, burned }));
+            extensions.set(
+                key_sequence.map(|(next_sequence, payment_sequence)| KeyCounter {
+                    next_sequence,
+                    payment_sequence,
+                }),
+            );
+            extensions.set(key_set.map(|(threshold, keys)| KeySet { threshold, keys }));
+        }
+        let plain = PlainAccount {
+            balance: account.balance,
+            next_sequence: account.next_sequence,
+        };
+        Account::from_parts(plain, extensions)
     }
 }
 
-/// Reads the old data of an application that has never changed the encoding of its accounts,
-/// externals, batches or payloads.
-pub struct UnchangedFormats<A: Application> {
-    executor: A::Executor,
-    chain_id: Hash,
+/// An account in the encoding that its application defined, as `AccountState`, up to release 0.6.0.
+pub trait OldAccount: Default {
+    /// Appends the encoding.
+    fn write_to(&self, output: &mut Vec<u8>);
+
+    /// Reads what [`write_to`](Self::write_to) wrote.
+    fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError>;
+
+    /// Reads a commit record's change of `_old`, and returns the new state.
+    fn read_change(_old: &Self, reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
+        Self::read_from(reader)
+    }
 }
 
-impl<A: Application> UnchangedFormats<A> {
+/// Reads the old data of an application whose accounts were `O`, and that has never changed the encoding
+/// of its externals, batches or payloads.
+pub struct UnchangedMessages<A: Application, O> {
+    executor: A::Executor,
+    chain_id: Hash,
+    old_account: PhantomData<O>,
+}
+
+impl<A: Application, O> UnchangedMessages<A, O> {
     /// The reader of the chain of `application` with `genesis`.
     pub fn new(application: &A, genesis: &Genesis) -> Self {
         Self {
             executor: application.create_executor(&genesis.config),
             chain_id: genesis.compute_chain_id(),
+            old_account: PhantomData,
         }
     }
 }
 
-impl<A: Application> rubicon_legacy::Application for UnchangedFormats<A> {
-    type Account = AccountOf<A>;
+impl<A: Application, O: OldAccount> rubicon_legacy::Application for UnchangedMessages<A, O> {
+    type Account = O;
 
     fn read_account(&self, reader: &mut ByteReader<'_>) -> Result<Self::Account, DecodeError> {
-        AccountState::read_from(reader)
+        O::read_from(reader)
     }
 
     fn write_account(&self, account: &Self::Account, output: &mut Vec<u8>) {
@@ -71,7 +123,7 @@ impl<A: Application> rubicon_legacy::Application for UnchangedFormats<A> {
         account: &mut Self::Account,
         reader: &mut ByteReader<'_>,
     ) -> Result<(), DecodeError> {
-        AccountState::read_change(account, reader).map(|changed| *account = changed)
+        O::read_change(account, reader).map(|changed| *account = changed)
     }
 
     fn expand_batch(
@@ -109,5 +161,53 @@ impl<A: Application> rubicon_legacy::Application for UnchangedFormats<A> {
         if let Ok(external) = A::decode_external(&self.chain_id, external.bytes.clone()) {
             Outbox::visit_emissions(&self.executor, &external, outcome, emit);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::encode;
+
+    use super::*;
+
+    #[test]
+    fn conversion_keeps_every_field_of_an_old_account() {
+        let (target, digest, key) = (Address([1; 32]), Hash([2; 32]), Address([3; 32]));
+        let fields = (
+            (target, 500u16),
+            digest,
+            (7u128, 4u128),
+            (5u64, 6u64),
+            (1u8, 1u8, key),
+        );
+        let bytes = encode(&(0b1110_0111u8, 9u64, u64::MAX, fields));
+        let account =
+            PaymentsApplication::convert_account(payments::Account::decode(&bytes).unwrap());
+        assert_eq!((account.balance, account.next_sequence), (9, u64::MAX));
+        assert!(account.is_closed());
+        assert_eq!(
+            account.forwarding(),
+            Some(ForwardingRule {
+                target,
+                share_basis_points: 500
+            })
+        );
+        assert_eq!(account.digest(), digest);
+        assert_eq!(
+            account.issuance(),
+            Issuance {
+                minted: 7,
+                burned: 4
+            }
+        );
+        let counter: KeyCounter = account.as_parts().1.get().unwrap();
+        assert_eq!((counter.next_sequence, counter.payment_sequence), (5, 6));
+        assert_eq!(account.key_set(), Some(KeySet::new(1, vec![key])));
+        assert!(Account::from_bytes(&bytes).is_err());
+
+        let bytes = encode(&(0u8, 9u64, 8u64));
+        let account =
+            PaymentsApplication::convert_account(payments::Account::decode(&bytes).unwrap());
+        assert_eq!(account.to_bytes(), bytes);
     }
 }

@@ -29,7 +29,7 @@ use rubicon_store::{FileDisk, Store, StoreConfig};
 use rubicon_types::{ApprovedEpochStart, PROTOCOL_VERSION, ShardSet, StartReason, is_old_version};
 
 pub use self::{
-    application::{UnchangedFormats, Upgradable},
+    application::{OldAccount, UnchangedMessages, Upgradable},
     approval::abandon_upgrade,
 };
 use self::{
