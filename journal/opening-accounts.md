@@ -25,3 +25,17 @@ batches, and the executor sees one message at a time. An engine that loads a blo
 |---|---|---|
 | Existing | 0.52, 0.45, 0.55 | 0.51, 0.52, 0.51 |
 | New | 4.78, 5.95, 6.32 | 1.64, 1.63, 1.54 |
+
+## Charging the rest
+
+Opening still adds 1.1 µs, or 11 work units, to a credit that declares 29. But a plan reads no state: a restarted collator and an indexer re-plan a block without it.
+
+| Option | Verdict |
+|---|---|
+| Declare it for every credit | Ordinary blocks would hold 28% fewer credits |
+| Let the planner look up accounts, and record what it saw | Planning would wait for cold addresses, and every reader of blocks would need that record |
+| A header field, which lowers the next block's allowance | Binds a Byzantine owner, but that may already name `max_block_work` as its budget |
+| Count it after execution, in the replicas' meters and the owner's next budget | Chosen. No format changes |
+
+The first block of a burst exceeds its budget by up to 38%, and so can a Byzantine owner's blocks exceed `max_block_work`. The following budgets converge
+within three blocks. The goodput of all-new recipients at saturation has not been measured again.

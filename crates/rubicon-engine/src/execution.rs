@@ -30,6 +30,8 @@ pub(crate) struct Effects {
     pub emitted: Vec<u8>,
     /// The indexes in [`Schedule::accounts`] of the new accounts, by the logical time of creation.
     pub created_accounts: Vec<u32>,
+    /// The steps whose account did not exist.
+    pub missing_account_count: u64,
     pub fees: u64,
     /// In each account's order of execution. A count of 0 marks the end of its forwarding.
     pub edge_counts: Vec<(ForwardingEdge, u64)>,
@@ -108,6 +110,7 @@ struct TaskEffects {
     charges: Vec<Charge>,
     /// The logical time of each creation, and the index of its account.
     creations: Vec<(u64, u32)>,
+    missing_account_count: u64,
     fees: u64,
     edge_counts: Vec<(ForwardingEdge, u64)>,
 }
@@ -136,6 +139,7 @@ impl<E: Executor> Execution<'_, E> {
                 effects.charges.extend(result.charges);
                 effects.fees = effects.fees.saturating_add(result.fees);
                 effects.edge_counts.extend(result.edge_counts);
+                effects.missing_account_count += result.missing_account_count;
                 creations.extend(result.creations);
             }
         }
@@ -173,8 +177,10 @@ impl<E: Executor> Execution<'_, E> {
                 if mem::take(&mut context.has_ended_forwarding) {
                     effects.end_forwarding(*address);
                 }
-                if was_missing && context.account.is_some() {
-                    effects.creations.push((step.lt, slot.account));
+                if was_missing {
+                    effects.missing_account_count += 1;
+                    (effects.creations)
+                        .extend(context.account.is_some().then_some((step.lt, slot.account)));
                 }
             }
             if !effects.outbox.forwarded_offsets.is_empty() {

@@ -92,6 +92,12 @@ pub trait Executor: Send + Sync + 'static {
     /// Declares the cost of the internal message with `payload`.
     fn declare_internal(&self, payload: &[u8]) -> Cost;
 
+    /// The further work of a message whose account does not exist. A plan reads no state, and so cannot count
+    /// it. The owner takes it out of the next block's inbound budget, and it changes no block's validity.
+    fn declare_opening_work(&self) -> u64 {
+        0
+    }
+
     /// The most that messages add to a block for their declared work; see [`derive_size_bounds`]. The engine
     /// tightens the configured limits until every slice and commit record can be sent.
     fn get_size_bounds(&self) -> SizeBounds;

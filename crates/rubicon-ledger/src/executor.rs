@@ -15,6 +15,9 @@ use crate::{
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
 
+/// The work of testing a new address and creating its account (`journal/opening-accounts.md`).
+const OPENING_WORK: u64 = 11;
+
 /// A payment without `max_fee` allows this multiple of the lowest fee at which it can have been sent.
 const IMPLICIT_MAX_FEE_FACTOR: u64 = 10;
 
@@ -361,6 +364,10 @@ impl Executor for Payments {
             work: self.credit_work(),
             max_emitted: 1,
         }
+    }
+
+    fn declare_opening_work(&self) -> u64 {
+        OPENING_WORK
     }
 
     fn get_size_bounds(&self) -> SizeBounds {

@@ -167,10 +167,12 @@ impl<A: Application> SharedChain<A> {
 
     fn record_inbound_usage(&self, chain: &Chain<A>, work_budget: u64) {
         let status = chain.state.get_build_status().expect("a block is open");
-        (self.blocks.process.capacity).record_inbound_work(self.blocks.id, status.inbound_work);
+        let work = status.inbound_work + status.opening_work;
+        (self.blocks.process.capacity).record_inbound_work(self.blocks.id, work);
         *self.inbound_usage.lock() = Some(InboundUsage {
             chain_time_ms: status.chain_time_ms,
-            work: status.inbound_work,
+            work,
+            opening_work: status.opening_work,
             is_saturated: status.inbound_work >= work_budget,
             is_congested: status.is_congested,
         });
@@ -273,7 +275,9 @@ impl<A: Application> SharedChain<A> {
 
 /// The work of the open block so far.
 fn get_executed_work<A: Application>(chain: &Chain<A>) -> u64 {
-    (chain.state.get_build_status()).map_or(0, |status| status.external_work + status.inbound_work)
+    (chain.state.get_build_status()).map_or(0, |status| {
+        status.external_work + status.inbound_work + status.opening_work
+    })
 }
 
 fn get_loaded<A: Application>(chain: &mut Option<Chain<A>>) -> &mut Chain<A> {

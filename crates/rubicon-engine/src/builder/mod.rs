@@ -44,6 +44,8 @@ pub struct BuildStatus {
     pub queue: Option<QueueInputs>,
     /// The work that the queue used. Its last step may exceed the budget.
     pub inbound_work: u64,
+    /// The [opening work](Executor::declare_opening_work) of the messages so far, which no limit counts.
+    pub opening_work: u64,
     /// Whether the queue left more messages unexecuted than it executed.
     pub is_congested: bool,
     /// The declared work that further externals may have.

@@ -100,6 +100,8 @@ impl<E: Executor> OpenBlock<E> {
         let mut loaded = accounts.load_accounts(&schedule.accounts);
         let effects = execution.run(&mut loaded.accounts, Workers::new(pool, is_costly));
         self.record_effects(schedule, &effects);
+        self.status.opening_work +=
+            effects.missing_account_count * engine.executor.declare_opening_work();
 
         let item_count = externals.len() + schedule.external_emission_count;
         self.item_count += item_count;

@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 
 use rand::{SeedableRng, rngs::StdRng};
+use rubicon_engine::{Executor, QueueInputs};
 use rubicon_ledger::{
-    Account, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet, MAX_ACCOUNT_BYTES,
-    MAX_KEYS, PaymentsState,
+    Account, Action, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet,
+    MAX_ACCOUNT_BYTES, MAX_KEYS, PaymentsState, Recipient, check_public_key, find_public_key,
 };
 use rubicon_types::{
     AccountParts, AccountState, Address, ByteReader, Extensions, Hash, Limits, PlainAccount,
     ShardId,
 };
 
-use crate::harness::{Chain, EXECUTOR};
+use crate::harness::{Chain, EXECUTOR, get_address};
 
 #[test]
 fn columns_and_a_side_table_of_bytes_restore_the_state() {
@@ -154,4 +155,41 @@ fn unknown_tags_and_second_encodings_of_an_account_are_refused() {
         let error = Account::from_bytes(&bytes).unwrap_err();
         assert!(error.0.contains(expected), "{error}");
     }
+}
+
+#[test]
+fn each_credit_to_a_missing_account_counts_opening_work() {
+    let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
+    let mut candidates = (0..).map(|byte| Address([byte; 32]));
+    let unusable = candidates
+        .find(|address| check_public_key(address).is_err())
+        .unwrap();
+    let (existing, new) = (get_address(1), find_public_key(Address([9; 32])));
+    // The second credit finds the new account, but the unusable address is tested twice.
+    let addresses = [existing, new, new, unusable, unusable];
+    chain.submit(
+        0,
+        Action::Transfers(
+            addresses
+                .map(|address| Recipient { address, amount: 1 })
+                .into(),
+        ),
+    );
+    chain.run_tick();
+    let inputs = QueueInputs {
+        master_ref: chain.master_height,
+        work_budget: u64::MAX,
+    };
+    let shard = &mut chain.shards[0];
+    shard
+        .engine
+        .start_block(&mut shard.state, chain.time_ms)
+        .unwrap();
+    shard
+        .engine
+        .add_queue(&mut shard.state, inputs, &shard.queue, None)
+        .unwrap();
+    let opening_work = shard.state.get_build_status().unwrap().opening_work;
+    assert!(opening_work > 0);
+    assert_eq!(opening_work, 3 * EXECUTOR.declare_opening_work());
 }

@@ -84,6 +84,8 @@ pub struct InboundUsage {
     pub chain_time_ms: u64,
     /// Their work.
     pub work: u64,
+    /// The part of `work` that opened accounts, and that their budget did not count.
+    pub opening_work: u64,
     /// Whether they used up their budget.
     pub is_saturated: bool,
     /// Whether more messages remain than the block executed.
@@ -278,7 +280,13 @@ impl Window {
     }
 
     /// The work budget for the inbound messages of the next block.
+    /// They are expected to open as many accounts as those of the last block.
     pub fn get_inbound_budget(&self) -> u64 {
+        let work = self.compute_inbound_work();
+        (work - self.inbound_usage.opening_work.min(work / 2)).max(self.min_inbound_work)
+    }
+
+    fn compute_inbound_work(&self) -> u64 {
         let granted_work = u64::from(
             self.quorum_grant
                 .inbound_work
@@ -287,7 +295,7 @@ impl Window {
         let granted_work = granted_work >> (2 * self.failed_term_count.min(16));
         // The first blocks are late whatever their size, and their credits arrive together.
         if self.resume_block_count > 0 {
-            return granted_work.max(self.min_inbound_work);
+            return granted_work;
         }
         let InboundUsage {
             work,
@@ -302,7 +310,6 @@ impl Window {
         )
         .clamp(granted_work / SHARDS_PER_INBOUND_SHARE as u64, granted_work)
         .min(self.decayed_work)
-        .max(self.min_inbound_work)
     }
 
     /// Records what the inbound messages of the newest block took, before or after it was finished.
@@ -623,11 +630,28 @@ mod tests {
             owner.0.record_inbound_usage(InboundUsage {
                 chain_time_ms: 0,
                 work: 1_600_000,
+                opening_work: 0,
                 is_saturated: true,
                 is_congested,
             });
             assert_eq!(owner.0.get_inbound_budget(), expected);
         }
+    }
+
+    #[test]
+    fn credits_that_open_accounts_stay_within_the_inbound_grant() {
+        let (mut owner, mut work) = (Owner::new(1), 0);
+        for _ in 0..6 {
+            let credit_count = owner.0.get_inbound_budget() / 29;
+            work = credit_count * (29 + 11);
+            owner.0.record_inbound_usage(InboundUsage {
+                work,
+                opening_work: credit_count * 11,
+                is_saturated: true,
+                ..InboundUsage::default()
+            });
+        }
+        assert!(work.abs_diff(GRANTED_WORK) < GRANTED_WORK / 100, "{work}");
     }
 
     #[test]
@@ -649,6 +673,7 @@ mod tests {
                 owner.0.record_inbound_usage(InboundUsage {
                     chain_time_ms: owner.1,
                     work,
+                    opening_work: 0,
                     is_saturated: true,
                     is_congested: true,
                 });
