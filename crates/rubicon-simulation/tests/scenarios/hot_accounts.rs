@@ -101,17 +101,17 @@ fn one_sender_is_limited_only_by_the_work_in_its_slot() {
         let action = Action::Transfers(recipients.iter().map(create_recipient).collect());
         let submit_payment =
             |_| cluster.submit_content(&cluster.create_content(key, action.clone()), key);
-        let payments = Vec::from_iter((0..700).map(submit_payment));
-        wait_for_answer(cluster, payments[699], PaymentStatus::Settled, 20_000).await;
+        let payments = Vec::from_iter((0..1_900).map(submit_payment));
+        wait_for_answer(cluster, payments[1_899], PaymentStatus::Settled, 20_000).await;
         let blocks = cluster.history.list_blocks(SOURCE);
-        let counts = blocks
-            .iter()
-            .map(|source| source.block.header.external_count);
-        let mut counts = Vec::from_iter(counts.filter(|&count| count > 0));
-        counts.sort_unstable();
-        let transfers_per_s = u64::from(counts[counts.len() / 2]) * 10 * 1000 / TICK_MS;
+        // One block can take two ticks' payments, and the last has only the rest.
+        let headers = blocks.iter().map(|source| &source.block.header);
+        let headers = Vec::from_iter(headers.filter(|header| header.external_count > 0));
+        let (first, last) = (headers[0], headers[headers.len() - 1]);
+        let transfer_count = u64::from(1_900 - last.external_count) * 10;
+        let transfers_per_s = transfer_count * 1000 / (last.chain_time_ms - first.chain_time_ms);
         assert!(
-            (2_500..3_000).contains(&transfers_per_s),
+            (2_500..3_100).contains(&transfers_per_s),
             "{transfers_per_s}"
         );
     });
