@@ -28,5 +28,6 @@ The two copies cut their objects at different heights, so equal names have diffe
 
 ## Cost
 
-A copy that is down stops pruning, and a full disk then stops payments, as it did with one copy. There are now two processes whose outage does that.
-Pruning what one copy has, once the disks are nearly full, would keep payments running at the price of one copy for that period. It is not built.
+A copy that is down stops pruning. In the first version a full disk then stopped payments, as with one copy, so the loss of either archiver's site could stop the chain.
+Now a replica with under three budgets free prunes what the leading copy has, at the price of one copy for that period. It goes on until the other copy has caught up:
+returning to the lower acknowledgement whenever pruning has freed space would look like a rolled-back archive.

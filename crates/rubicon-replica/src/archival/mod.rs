@@ -14,6 +14,7 @@
 //! If the archive loses blocks, the acknowledged height falls below a verifier's floor. The verifier
 //! then lowers its floor as far as its own log and those of its peers reach.
 
+mod acknowledgements;
 mod coverage;
 mod policy;
 mod repair;
@@ -47,6 +48,7 @@ use crate::{
     shard_log::RELEASE_KIND,
     snapshot::Snapshots,
 };
+use acknowledgements::Acknowledgements;
 use coverage::{Coverage, Floor, MASTER_CHAIN_INDEX};
 use policy::{DiskUsage, Observation, RetentionPolicy};
 use repair::{FloorHeights, Repair, RepairKind, RepairRange};
@@ -102,7 +104,7 @@ pub(crate) fn start<A: Application>(
             shards: ShardMap::default(),
             shard_watch,
             policy: RetentionPolicy::new(released_height, floor),
-            acknowledgements: BTreeMap::new(),
+            acknowledgements: Acknowledgements::default(),
             reports: BTreeMap::new(),
             is_full: false,
             coverage: Coverage::from_records(records),
@@ -144,33 +146,13 @@ async fn is_on_local_chain(master: &MasterChain, progress: &ArchiveProgress) -> 
         && hashes.is_none_or(|(local, hash)| local.block.hash() == hash)
 }
 
-/// The acknowledgement of the copy that is furthest behind, for `shard` or else the master chain.
-/// Each of `copies` lists its archivers.
-fn find_common_progress<'a>(
-    acknowledgements: &'a BTreeMap<NodeId, ArchiveProgress>,
-    copies: &[Vec<NodeId>],
-    shard: Option<ShardId>,
-) -> Option<&'a ArchiveProgress> {
-    let find_newest = |archivers: &Vec<NodeId>| {
-        (archivers
-            .iter()
-            .filter_map(|node| acknowledgements.get(node)))
-        .filter(|progress| shard.is_none_or(|shard| progress.shards.contains_key(&shard)))
-        .max_by_key(|progress| progress.master_height)
-    };
-    (copies.iter().map(find_newest))
-        .min_by_key(|newest| newest.map(|progress| progress.master_height))
-        .flatten()
-}
-
 struct HistoryKeeper<A: Application> {
     process: Arc<Process>,
     shard_watch: ShardMapWatch<BlockStore<A>>,
     /// The value of `shard_watch` at the last update.
     shards: ShardMap<BlockStore<A>>,
     policy: RetentionPolicy,
-    /// The latest one of each archiver.
-    acknowledgements: BTreeMap<NodeId, ArchiveProgress>,
+    acknowledgements: Acknowledgements,
     reports: BTreeMap<NodeId, ReceivedReport>,
     is_full: bool,
     coverage: Coverage,
@@ -259,19 +241,8 @@ impl<A: Application> HistoryKeeper<A> {
             && is_on_local_chain(&process.master, &progress).await
         {
             progress.shards.retain(|shard, _| shards.contains(*shard));
-            // That copy has lost blocks, so the statements of its stopped archivers no longer hold.
-            let previous = self.acknowledgements.get(&origin);
-            if previous.is_some_and(|previous| progress.master_height < previous.master_height) {
-                let copies = process.network.get_topology().list_archive_copies();
-                for archivers in copies
-                    .iter()
-                    .filter(|archivers| archivers.contains(&origin))
-                {
-                    self.acknowledgements
-                        .retain(|node, _| !archivers.contains(node));
-                }
-            }
-            self.acknowledgements.insert(origin, progress);
+            let copies = process.network.get_topology().list_archive_copies();
+            self.acknowledgements.insert(&copies, origin, progress);
         }
     }
 
@@ -347,6 +318,8 @@ impl<A: Application> HistoryKeeper<A> {
             budget_bytes: store.budget_bytes(),
             free_bytes,
         };
+        let copies = self.process.network.get_topology().list_archive_copies();
+        (self.acknowledgements).update_policy(&copies, usage.is_filling());
         let has_quorum = |shard: &Arc<BlockStore<A>>| {
             let complete_peers = self
                 .list_verifiers(shard, StorageState::Complete)
@@ -586,11 +559,9 @@ impl<A: Application> HistoryKeeper<A> {
     /// The shards that have an acknowledgement which covers less than their floor.
     fn list_retracted_ranges(&self) -> BTreeMap<ShardId, RepairRange> {
         let find_range = |&shard: &ShardId| {
-            let covering = (self.acknowledgements.values())
-                .filter(|progress| progress.shards.contains_key(&shard));
             let range = RepairRange {
                 required_height: None,
-                min_height: covering.map(|progress| progress.master_height).max()?,
+                min_height: self.acknowledgements.find_highest_height(shard)?,
             };
             (range.min_height < self.coverage.get_floor_height(shard)).then_some((shard, range))
         };
@@ -628,7 +599,7 @@ impl<A: Application> HistoryKeeper<A> {
     fn observe_log(&mut self) -> Observation {
         let get_height = |progress: &&ArchiveProgress| progress.master_height;
         let copies = self.process.network.get_topology().list_archive_copies();
-        let newest = find_common_progress(&self.acknowledgements, &copies, None);
+        let newest = self.acknowledgements.find_progress(&copies, None);
         let mut observation = Observation {
             current_segment: self.process.store.current_segment(),
             master_height: self.process.master.get_state().height,
@@ -644,7 +615,7 @@ impl<A: Application> HistoryKeeper<A> {
         let mut gap_shards = Vec::new();
         for shard in self.shards.values() {
             let local_height = shard.final_height();
-            let newest = find_common_progress(&self.acknowledgements, &copies, Some(shard.id));
+            let newest = (self.acknowledgements).find_progress(&copies, Some(shard.id));
             let archived_height = newest.map_or(0, |progress| progress.shards[&shard.id].height);
             shard.log.release_blocks(archived_height);
             let is_stored = |height| shard.log.has_final_block(height);

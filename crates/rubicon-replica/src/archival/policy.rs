@@ -107,6 +107,11 @@ impl DiskUsage {
         self.unarchived_bytes > self.budget_bytes / 2
     }
 
+    /// Whether the disk is within a budget of counting as full.
+    pub fn is_filling(self) -> bool {
+        self.is_short_of(self.budget_bytes.saturating_mul(3))
+    }
+
     /// Whether less than `min_free_bytes` is free while the archive is behind.
     fn is_short_of(self, min_free_bytes: u64) -> bool {
         self.is_archive_behind() && self.free_bytes < min_free_bytes

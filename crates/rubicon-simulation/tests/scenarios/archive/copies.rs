@@ -156,3 +156,38 @@ fn indexer_reads_the_pruned_blocks_from_either_copy_alone() {
         }
     });
 }
+
+#[test]
+fn payments_continue_while_one_copy_is_down_and_it_refills_afterwards() {
+    const BUDGET_BYTES: u64 = 4 * ChainParameters::SMALL_DISK_BUDGET_BYTES;
+    const CAPACITY_BYTES: u64 = 6 * BUDGET_BYTES;
+    let parameters = ChainParameters {
+        disk_budgets_bytes: vec![BUDGET_BYTES],
+        ..create_parameters()
+    };
+    let directories = [(); 2].map(|()| ArchiveDirectory::new());
+    run_scenario(6, parameters, async |cluster| {
+        let nodes = cluster.chain.list_nodes();
+        for node in &nodes {
+            (cluster.get_disk(*node)).set_capacity_bytes(Some(CAPACITY_BYTES));
+        }
+        start_pruned_chain(cluster, &directories).await;
+        kill_archiver(cluster, 1);
+        let verifier = cluster.chain.list_verifiers(SOURCE)[0];
+        // The second round begins with no acknowledgement of the stopped copy.
+        for _ in 0..2 {
+            let segment = cluster.get_node(verifier).unwrap().store.current_segment();
+            let has_pruned = || {
+                let owner = cluster.get_replica(cluster.get_owner(SOURCE), SOURCE);
+                assert!(owner.is_none_or(|owner| !owner.watch_status().borrow().is_storage_full));
+                get_first_segment(cluster, verifier) > segment
+            };
+            (cluster.wait_until("the log is pruned", 400_000, has_pruned)).await;
+            nodes.iter().for_each(|node| cluster.start_node(*node));
+            cluster.wait_for_blocks(2, 20_000).await;
+        }
+        let archiver = directories[1].start_archiver(cluster, 1);
+        assert_refill(cluster, &directories[1], &archiver).await;
+        directories[0].assert_complete(cluster).await;
+    });
+}
