@@ -173,4 +173,5 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Scale-out](scale-out.md) | 2 million payments/s with committees |
 | [Five million](five-million.md) | Up to half of `scale_5m.toml`, and why one-core leaders fall behind on 1,000 machines |
 | [The hottest shard, and a slow collator](hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |
+| [Twenty validators on five sites](twenty-validators-on-five-sites.md) | Links against cores, and the loss of a region with site collectors |
 | [Where the time goes in 0.6.0](where-the-time-goes-in-0.6.0.md) | 150 validators in one site and in five regions, against the hardware's limits |

@@ -40,4 +40,4 @@ These blocks are nearly empty; real ones add their execution to every figure.
 - A distant shard that misses the leader's first block can stay in the follow-up block, since it then waits for that one. Its finality is about 690 ms, which raised the healthy p99 of finality from 535 to 766 ms, and the payments' by 14.
   A longer wait for stragglers at the leader would end it.
 - Announcing the expected height with the last draft would let verifiers execute the credits before the sealed proposal arrives. It needs a budget for messages that the owner has not seen. Not built.
-- At 56% to 80% of the simulated capacity, the `decay` limit bound 9 to 46 blocks after the loss of a site, nearly all within 12 s of the first. The lasting decay of the full-size run did not appear, so the decay is unchanged.
+- At 56% to 80% of the simulated capacity, the `decay` limit bound 9 to 46 blocks after the loss of a site, nearly all within 12 s of the first. The lasting decay of the full-size run did not appear there, but did [on real machines](twenty-validators-on-five-sites.md).

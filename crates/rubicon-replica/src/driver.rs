@@ -134,8 +134,7 @@ impl<A: Application> Driver<A> {
             if previous.certified_tick_ms != status.certified_tick_ms
                 && let Some(mempool) = self.get_mempool()
             {
-                mempool
-                    .record_certificate(status.certified_tick_ms, status.certified_master_wait_ms);
+                mempool.record_certificate(status.certified_tick_ms, status.certified_stored_at_ms);
             }
             if previous.is_behind != status.is_behind {
                 self.process

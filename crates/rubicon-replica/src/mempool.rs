@@ -125,11 +125,10 @@ impl<A: Application> SharedMempool<A> {
         mempool.window.abandon_blocks(is_timeout && is_master_live);
     }
 
-    /// Records that a quorum has voted for the block at `chain_time_ms`, which waited
-    /// `master_wait_ms` for its `master_ref`. That time says nothing about the block's size.
-    pub(crate) fn record_certificate(&self, chain_time_ms: u64, master_wait_ms: u64) {
+    /// Records that a quorum had stored the block at `chain_time_ms` by `stored_at_ms`.
+    pub(crate) fn record_certificate(&self, chain_time_ms: u64, stored_at_ms: u64) {
         let (mut mempool, now) = self.lock();
-        let certified_at_ms = now.chain_ms.saturating_sub(master_wait_ms);
+        let certified_at_ms = stored_at_ms.max(chain_time_ms).min(now.chain_ms);
         (mempool.window).record_certificate(certified_at_ms, chain_time_ms);
     }
 }

@@ -86,8 +86,8 @@ pub struct MachineStatus {
     pub owner_term: Option<u64>,
     /// The chain time of the owner's last block that has a certificate.
     pub certified_tick_ms: u64,
-    /// How long after its tick that block's `master_ref` became final, if it was not final at the seal.
-    pub certified_master_wait_ms: u64,
+    /// When the owner and a quorum had stored that block, less its wait for `master_ref`. Nothing proves it.
+    pub certified_stored_at_ms: u64,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
 }
@@ -252,7 +252,7 @@ impl<B: BatchSummary> ShardMachine<B> {
 
     /// The status after the last action.
     pub fn get_status(&self) -> MachineStatus {
-        let (owner_term, (certified_tick_ms, certified_master_wait_ms)) = match &self.role {
+        let (owner_term, (certified_tick_ms, certified_stored_at_ms)) = match &self.role {
             Role::Owner(owner) => (Some(owner.term), owner.last_certified_ms),
             _ => (None, (0, 0)),
         };
@@ -262,7 +262,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 && self.synchronizer.is_behind(&self.context, &self.builder),
             owner_term,
             certified_tick_ms,
-            certified_master_wait_ms,
+            certified_stored_at_ms,
             voted_height: self.voted_height,
         }
     }

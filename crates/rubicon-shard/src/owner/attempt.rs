@@ -43,12 +43,13 @@ pub(super) struct Attempt<B> {
     /// The chain clock when the quorum was complete.
     pub certified_at_ms: Option<u64>,
     /// The time from the tick until `master_ref` was final, if it was not final at the seal.
-    pub master_wait_ms: u64,
+    master_wait_ms: u64,
     /// The slices above this master height were not here at the seal.
     complete_height: u64,
     queue_state: QueueState,
     binding_limit: &'static str,
-    is_submitted: bool,
+    /// The chain clock when the owner submitted the header.
+    submitted_at_ms: Option<u64>,
     acknowledging_validators: BTreeSet<u16>,
     resend_at_ms: MonotonicMs,
 }
@@ -72,7 +73,7 @@ impl<B> Attempt<B> {
             is_durable: false,
             certified_at_ms: None,
             binding_limit: draft.binding_limit,
-            is_submitted: false,
+            submitted_at_ms: None,
             acknowledging_validators: BTreeSet::new(),
             resend_at_ms: now_ms + FIRST_RESEND_DELAY_MS,
         }
@@ -81,7 +82,7 @@ impl<B> Attempt<B> {
     /// Forgets the built block and its votes, and sends the proposal to the current verifiers.
     pub fn restart(&mut self, context: &mut Context<B>) {
         (self.built, self.certified_at_ms) = (None, None);
-        (self.is_durable, self.is_submitted) = (false, false);
+        (self.is_durable, self.submitted_at_ms) = (false, None);
         self.acknowledging_validators.clear();
         self.resend_proposal(context);
     }
@@ -114,6 +115,16 @@ impl<B> Attempt<B> {
         }
     }
 
+    /// The block's tick, and when the owner and a quorum had stored it, less its wait for `master_ref`.
+    /// Unlike the arrival of the votes, that time depends only on the block's size and its way to the verifiers.
+    pub fn get_storage_times_ms(&self) -> (u64, u64) {
+        let stored_at_ms = self.certified_at_ms.max(self.submitted_at_ms).unwrap_or(0);
+        (
+            self.proposal.chain_time_ms,
+            stored_at_ms.saturating_sub(self.master_wait_ms),
+        )
+    }
+
     pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
         if (self.built.as_ref()).is_none_or(|(_, hash)| *hash != event.get_block().1) {
             return;
@@ -133,9 +144,9 @@ impl<B> Attempt<B> {
         self.update_queue_state(context);
         if let Some((header, _)) = &self.built
             && self.is_durable
-            && !self.is_submitted
+            && self.submitted_at_ms.is_none()
         {
-            self.is_submitted = true;
+            self.submitted_at_ms = Some(context.now.chain_ms);
             context.push_action(Action::SubmitHeader(header.clone()));
         }
         // Nobody can vote before `master_ref` is final.

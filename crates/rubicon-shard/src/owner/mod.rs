@@ -37,7 +37,7 @@ const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
-    /// The chain time of the last block that has a certificate, and its [`Attempt::master_wait_ms`].
+    /// The [storage times](Attempt::get_storage_times_ms) of the last block that has a certificate.
     pub last_certified_ms: (u64, u64),
     /// Oldest first. Only the last one can lack a certificate.
     attempts: VecDeque<Attempt<B>>,
@@ -98,7 +98,7 @@ impl<B: BatchSummary> Owner<B> {
         }
         if let Some(last) = self.attempts.back() {
             if last.is_certified() {
-                self.last_certified_ms = (last.proposal.chain_time_ms, last.master_wait_ms);
+                self.last_certified_ms = last.get_storage_times_ms();
             } else if last.poll_slice_timeout(context) {
                 self.log_missing_slice(context, last.proposal.height);
                 self.abandon_from(context, self.attempts.len() - 1, MISSING_SLICE_REASON);
@@ -263,8 +263,7 @@ impl<B: BatchSummary> Owner<B> {
             return self.abandon_from(context, 0, reason);
         };
         attempt.record_certification(context, context.now.chain_ms);
-        let certified_ms = (attempt.proposal.chain_time_ms, attempt.master_wait_ms);
-        self.last_certified_ms = self.last_certified_ms.max(certified_ms);
+        self.last_certified_ms = self.last_certified_ms.max(attempt.get_storage_times_ms());
     }
 
     /// The externals are dropped with the mempool, and clients resend them in order.

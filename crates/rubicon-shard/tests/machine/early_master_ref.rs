@@ -4,7 +4,7 @@ use rubicon_shard::{Event, Proposal, QueueAnnouncement};
 use rubicon_types::TICK_MS;
 
 use crate::{
-    fixture::{OWNER, Replica, VERIFIER, create_sealed, create_tip},
+    fixture::{OWNER, Replica, START_MS, VERIFIER, create_sealed, create_tip},
     owner::supply_batches,
 };
 
@@ -82,7 +82,7 @@ fn owner_names_a_height_that_has_just_become_final_before_its_slices_arrive() {
 }
 
 #[test]
-fn owner_builds_the_queue_once_the_height_is_final_and_reports_the_wait() {
+fn owner_builds_the_queue_once_the_height_is_final_and_does_not_count_the_wait() {
     let mut replica = start_owner(300, 400);
     assert_eq!(seal_block(&mut replica), 3);
     assert_eq!(replica.end_job(), "Build(start@0 1)");
@@ -90,10 +90,12 @@ fn owner_builds_the_queue_once_the_height_is_final_and_reports_the_wait() {
     assert_eq!(replica.advance_to(TICK_MS + 700), "", "no resend");
     assert!((replica.finalize_in_master(&[], 1)).contains("Build(queue finish)"));
     replica.finish_block(2);
+    replica.resume_at(TICK_MS + 750);
     replica.finalize_in_master(&[0], 2);
     replica.list_final_block(2);
     replica.handle_event(Event::BlockFinalized(create_tip(2)));
-    assert_eq!(replica.machine.get_status().certified_master_wait_ms, 700);
+    let stored_at_ms = replica.machine.get_status().certified_stored_at_ms;
+    assert_eq!(stored_at_ms, START_MS + TICK_MS + 50);
 }
 
 #[test]

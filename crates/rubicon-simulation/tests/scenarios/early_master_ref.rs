@@ -7,7 +7,7 @@ use rubicon_types::{ShardSet, TICK_MS};
 use crate::{DESTINATION, SOURCE, assert_event, warm_up};
 
 /// Each hop between the four sites takes 125 ms.
-fn create_parameters() -> ChainParameters {
+pub(crate) fn create_parameters() -> ChainParameters {
     let create_row = |row| Vec::from_iter((0..4).map(|column| if row == column { 2 } else { 250 }));
     ChainParameters {
         site_round_trips_ms: (0..4).map(create_row).collect(),

@@ -264,3 +264,35 @@ fn overload_links_for_150_seconds(seed: u64) {
         cluster.stop_traffic();
     });
 }
+
+#[test]
+fn window_of_distant_verifiers_recovers_soon_after_a_few_late_blocks() {
+    const PAYMENTS_PER_S: u64 = 200;
+    let mut parameters = crate::early_master_ref::create_parameters();
+    parameters.limits.max_block_work = 100_000;
+    parameters.limits.max_external_work = 50_000;
+    parameters.limits.reserved_range_work = 25_000;
+    run_scenario(1, parameters, async |cluster| {
+        let traffic = Traffic {
+            payments_per_s: PAYMENTS_PER_S,
+            ..Traffic::default()
+        };
+        warm_up(cluster, traffic).await;
+        cluster.wait_for_blocks(20, 20_000).await;
+        let (start_ms, first_count) = (cluster.get_elapsed_ms(), count_payments(cluster));
+        let set_link_rates = |bytes_per_s| {
+            for id in cluster.chain.list_verifiers(SOURCE) {
+                cluster.fabric.set_downlink_rate(id, bytes_per_s);
+            }
+        };
+        set_link_rates(Some(30_000));
+        cluster.sleep_ms(5_000).await;
+        set_link_rates(None);
+        // One shard gets half of the payments. Those of the last tick may be missing.
+        let has_caught_up = || {
+            let offered_count = (cluster.get_elapsed_ms() - start_ms) * PAYMENTS_PER_S / 2_000;
+            u64::from(count_payments(cluster) - first_count) + PAYMENTS_PER_S / 4 >= offered_count
+        };
+        (cluster.wait_until("the backlog is executed", 5_000, has_caught_up)).await;
+    });
+}
