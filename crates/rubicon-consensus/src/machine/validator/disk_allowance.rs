@@ -6,13 +6,13 @@ use rubicon_types::MonotonicMs;
 const VOTE_DELAY_FACTOR: u64 = 6;
 /// The ordinary timeouts cover a shorter time from a vote to its certificate.
 const MIN_VOTE_DELAY_MS: u64 = 500;
-const MAX_PEER_ALLOWANCE_MS: u64 = 120_000;
+const MAX_ALLOWANCE_MS: u64 = 120_000;
 /// The ordinary timeouts cover shorter syncs.
 const MIN_SLOW_SYNC_MS: u64 = 100;
 /// The peers' syncs may be slower than the local ones.
 const SYNC_FACTOR: u64 = 3;
 /// It bounds what one stall of the local disk adds to the replacement of a leader.
-const MAX_LOCAL_ALLOWANCE_MS: u64 = 3_000;
+const MAX_STALL_ALLOWANCE_MS: u64 = 3_000;
 
 #[derive(Default)]
 pub(super) struct DiskAllowance {
@@ -30,10 +30,13 @@ impl DiskAllowance {
     /// Covers the delays of a quorum's nullify votes, and the local syncs, which show without any failed
     /// term that all disks are slow.
     pub fn get_allowance_ms(&self) -> u64 {
-        let slow_syncs_ms =
-            (self.syncs_ms.into_iter()).filter(|&time_ms| time_ms >= MIN_SLOW_SYNC_MS);
-        let local_ms = SYNC_FACTOR * slow_syncs_ms.max().unwrap_or(0);
-        (self.peer_allowance_ms).max(local_ms.min(MAX_LOCAL_ALLOWANCE_MS))
+        let allowances_ms = (self.syncs_ms).map(|time_ms| match time_ms {
+            MIN_SLOW_SYNC_MS.. => SYNC_FACTOR * time_ms,
+            _ => 0,
+        });
+        let lasting_ms = allowances_ms.into_iter().fold(MAX_ALLOWANCE_MS, u64::min);
+        let stall_ms = allowances_ms.into_iter().fold(0, u64::max);
+        (self.peer_allowance_ms.max(lasting_ms)).max(stall_ms.min(MAX_STALL_ALLOWANCE_MS))
     }
 
     pub fn record_sync(&mut self, duration_ms: u64) {
@@ -61,7 +64,7 @@ impl DiskAllowance {
         self.vote_delays_ms[0] = self.timed_out_at_ms.map_or(0, |time_ms| now_ms - time_ms);
         if let Some(delay_ms @ MIN_VOTE_DELAY_MS..) = self.vote_delays_ms.into_iter().min() {
             self.peer_allowance_ms =
-                (VOTE_DELAY_FACTOR * delay_ms).clamp(self.peer_allowance_ms, MAX_PEER_ALLOWANCE_MS);
+                (VOTE_DELAY_FACTOR * delay_ms).clamp(self.peer_allowance_ms, MAX_ALLOWANCE_MS);
         }
     }
 }
