@@ -19,6 +19,14 @@ It drifts upward once over 40% of the terms fail, which a Byzantine third cannot
 
 A new leader used to propose at once, to show that it runs. Its block was mostly empty, and across regions the tick's block then waited for that round of votes. It now does so only if its parent needs a child to become final.
 
+That limit exposed a dependence on the backoff. With syncs of 2.5 s on every needed validator, the local disk allowance stayed at its cap of 3 s, and each term finalized one block and then timed out.
+The cap is meant for a single stall, so it no longer applies once all recent syncs are slow.
+
+## Failover after a stall
+
+When a partition moves between sites, the master chain stalls first, and the lost owners' shards move afterwards. A stall counts as only 300 ms of live time, and one of 3 s grants every owner 2.4 s more.
+Together that left a shard without a block for 5.6 s. A quorum's failover votes come from the verifiers' own probes, so with them the deadline now counts the stall in full, and the first master block moves the shard.
+
 ## The length of a term
 
 `finality_times` with 10 validators and 10 shards, on the same code with terms of 32 views and of one. Cells are tick to final p50 / p99, payment p99 and the longest gap, in ms.

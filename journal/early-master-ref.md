@@ -38,6 +38,8 @@ These blocks are nearly empty; real ones add their execution to every figure.
   each block waited longer than its parent, finality crept from 640 to 825 ms, and then a block skipped the height. The median payment still gained 170 ms. Fetching from the own site ended it.
 - **A build that lacks its slices is an aborted attempt.** The segment can arrive while that job runs, so healthy runs logged `missing_slice`. Expected heights are now reported only at their timeout.
 - A distant shard that misses the leader's first block can stay in the follow-up block, since it then waits for that one. Its finality is about 690 ms, which raised the healthy p99 of finality from 535 to 766 ms, and the payments' by 14.
-  A longer wait for stragglers at the leader would end it.
+  The leader now waits at least a third of a round trip for stragglers. With 10 validators and 5 shards over 190 s, that lowered the p99 of finality from 767 to 534 ms, and the payments' p99 without Virginia from 2,396 to 1,832.
+  Adding a quarter or half of a round trip gained the same, but lets a Byzantine owner delay the others by over a hop. Only raising the bound of the spread-based wait gained nothing: the first three sites arrive together.
+  With 10 or 16 shards a longer wait changed nothing, since three quarters of them already include a distant site.
 - Announcing the expected height with the last draft would let verifiers execute the credits before the sealed proposal arrives. It needs a budget for messages that the owner has not seen. Not built.
 - At 56% to 80% of the simulated capacity, the `decay` limit bound 9 to 46 blocks after the loss of a site, nearly all within 12 s of the first. The lasting decay of the full-size run did not appear there, but did [on real machines](twenty-validators-on-five-sites.md).

@@ -1,18 +1,14 @@
 //! Master blocks, and proofs that one contains a shard header.
 
-use std::{io, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{EpochConfig, Hash, Header, ShardId, SignedConfigChange, merkle, v1};
+use rubicon_types::{EpochConfig, Hash, Header, ShardId, SignedConfigChange, merkle};
 
 use crate::{CertifiedHeader, EpochEnd, Readiness, TickVoteBundle};
 
-/// Flags in the byte that follows a block's tick votes. Each says that its field follows.
-const HAS_CONFIG_CHANGE: u8 = 1;
-const HAS_EPOCH_END: u8 = 2;
-
 /// Lists newly certified shard blocks. Finalizing it makes them final.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MasterBlock {
     /// Selects the validator set.
     pub epoch: u32,
@@ -28,71 +24,12 @@ pub struct MasterBlock {
     pub readiness: Vec<Readiness>,
     /// [`MasterState::hash`](crate::MasterState::hash) after this block.
     pub state_hash: Hash,
-    /// The signatures of each [`Certificate::TickVotes`](crate::Certificate::TickVotes). In epoch 0
-    /// it is empty, and neither encoded nor hashed.
+    /// The signatures of each [`Certificate::TickVotes`](crate::Certificate::TickVotes).
     pub tick_votes: TickVoteBundle,
-    /// The change that this block makes the chain's next revision. Epoch 0 has none.
+    /// The change that this block makes the chain's next revision.
     pub config_change: Option<Arc<SignedConfigChange>>,
-    /// Present if this is the last block of its epoch. Protocol versions 1 and 2 have none.
+    /// Present if this is the last block of its epoch.
     pub epoch_end: Option<Arc<EpochEnd>>,
-}
-
-impl BorshSerialize for MasterBlock {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self {
-            epoch,
-            height,
-            parent_hash,
-            time_ms,
-            headers,
-            readiness,
-            state_hash,
-            tick_votes,
-            config_change,
-            epoch_end,
-        } = self;
-        (epoch, height, parent_hash, time_ms).serialize(writer)?;
-        (headers, readiness, state_hash).serialize(writer)?;
-        if *epoch == v1::EPOCH {
-            return Ok(());
-        }
-        let flags = config_change.as_ref().map_or(0, |_| HAS_CONFIG_CHANGE)
-            | epoch_end.as_ref().map_or(0, |_| HAS_EPOCH_END);
-        (tick_votes, flags).serialize(writer)?;
-        (config_change.iter()).try_for_each(|change| change.serialize(writer))?;
-        epoch_end.iter().try_for_each(|end| end.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for MasterBlock {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (epoch, height, parent_hash, time_ms) = BorshDeserialize::deserialize_reader(reader)?;
-        let (headers, readiness, state_hash) = BorshDeserialize::deserialize_reader(reader)?;
-        let (tick_votes, flags): (_, u8) = match epoch {
-            v1::EPOCH => Default::default(),
-            _ => BorshDeserialize::deserialize_reader(reader)?,
-        };
-        if flags > HAS_CONFIG_CHANGE | HAS_EPOCH_END {
-            let reason = format!("master block has the unknown flags {flags}");
-            return Err(io::Error::new(io::ErrorKind::InvalidData, reason));
-        }
-        Ok(Self {
-            epoch,
-            height,
-            parent_hash,
-            time_ms,
-            headers,
-            readiness,
-            state_hash,
-            tick_votes,
-            config_change: (flags & HAS_CONFIG_CHANGE != 0)
-                .then(|| Arc::deserialize_reader(reader))
-                .transpose()?,
-            epoch_end: (flags & HAS_EPOCH_END != 0)
-                .then(|| Arc::deserialize_reader(reader))
-                .transpose()?,
-        })
-    }
 }
 
 /// The fixed-size preimage of a master block's hash.
@@ -196,18 +133,18 @@ impl MasterBlock {
 
     /// Hashes all evidence but the configuration of `epoch_end`.
     pub(crate) fn hash_signatures(&self) -> Hash {
-        const DOMAIN: &str = "rubicon/master-evidence";
         let certificates: Vec<_> = self
             .headers
             .iter()
             .map(|entry| (&entry.certificate, entry.certified_at_ms))
             .collect();
-        let evidence = (certificates, &self.readiness);
-        let hash = match (self.epoch, &self.config_change) {
-            (v1::EPOCH, _) => Hash::of_value(DOMAIN, &evidence),
-            (_, None) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes)),
-            (_, Some(change)) => Hash::of_value(DOMAIN, &(evidence, &self.tick_votes, change)),
-        };
+        let evidence = (
+            certificates,
+            &self.readiness,
+            &self.tick_votes,
+            &self.config_change,
+        );
+        let hash = Hash::of_value("rubicon/master-evidence", &evidence);
         (self.epoch_end.as_ref()).map_or(hash, |end| {
             Hash::of_value("rubicon/sync-statements", &(hash, &end.statements))
         })

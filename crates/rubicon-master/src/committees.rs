@@ -9,7 +9,6 @@ use rubicon_types::{
 
 use crate::{
     Certificate, CertifiedHeader, Readiness, SignerSet, bls,
-    ownership::FAILOVER_VOTE_VERSION,
     vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
 };
 
@@ -184,13 +183,6 @@ impl Committees {
         let Some(certificate) = &readiness.certificate else {
             return Ok(());
         };
-        if self.0.epoch.config.protocol_version < FAILOVER_VOTE_VERSION {
-            return Err(CertificateError::Malformed {
-                shard,
-                height,
-                reason: "the epoch's protocol_version has no failover votes",
-            });
-        }
         self.verify_subjects(&[CertifiedSubject {
             shard,
             height,

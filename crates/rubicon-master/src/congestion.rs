@@ -276,8 +276,8 @@ impl Congestion {
                 backlog: Backlog::UnlistedAccounts(*shard),
                 admit_count: progress.filters.unlisted_admit_count,
             };
-            let bounce_edges = (progress.forwarding_edges.iter())
-                .filter(|edge| edge.from == edge.to && state.config.has_v4_rules());
+            let bounce_edges =
+                (progress.forwarding_edges.iter()).filter(|edge| edge.from == edge.to);
             ShardCongestion {
                 bounced_senders: bounce_edges.map(|edge| edge.from).collect(),
                 whole_shard,
@@ -296,7 +296,7 @@ impl Congestion {
 pub(crate) fn list_edges(state: &MasterState) -> impl Iterator<Item = &ForwardingEdge> {
     (state.shards.iter())
         .flat_map(|entry| &entry.header.progress.forwarding_edges)
-        .filter(|edge| edge.from != edge.to || !state.config.has_v4_rules())
+        .filter(|edge| edge.from != edge.to)
 }
 
 /// Searches breadth-first from the backlogs, along the headers' edges and those already in `state`.

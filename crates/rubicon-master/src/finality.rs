@@ -451,7 +451,7 @@ impl FinalityVerifier {
         else {
             return false;
         };
-        // The last block of an epoch has no tag, and the next start names it.
+        // In protocol version 4, the last block of an epoch has no tag, and the next start names it.
         set_branch_tag(summary.state_hash, time_ms) != summary.state_hash
             && (self.get_epoch(summary.epoch)).is_some_and(|epoch| epoch.config.has_v4_rules())
             && (self.iter_epochs()).all(|epoch| epoch.parent_hash != summary.hash())

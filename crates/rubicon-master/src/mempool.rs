@@ -239,6 +239,7 @@ impl Mempool {
         &self,
         parent: &MasterState,
         parent_time_ms: u64,
+        round_trip_ms: u64,
         now_ms: u64,
     ) -> u64 {
         let mut tick_ms = now_ms - now_ms % TICK_MS;
@@ -276,7 +277,7 @@ impl Mempool {
             _ if 4 * overdue_count > self.shards.len() => tick_ms,
             (true, true) if awaited_count == 0 => tick_ms,
             (true, false) if awaited_count + backlogged_count == 0 => tick_ms,
-            (_, true) => compute_deadline_ms(tick_ms, awaited_count, arrivals_ms),
+            (_, true) => compute_deadline_ms(tick_ms, round_trip_ms, awaited_count, arrivals_ms),
             (true, false) => parent_time_ms + TIMING.follow_up_interval_ms,
             (false, false) => tick_ms + TICK_MS + TIMING.proposal_deadline_ms,
         };
@@ -425,13 +426,15 @@ impl Mempool {
 
     /// The wall-clock time at which the first ownership timeout expires.
     fn find_failover_time_ms(&self, parent: &MasterState) -> u64 {
-        let get_deadline =
-            |(shard, entry): (&PendingShard, &ShardEntry)| match shard.select_readiness(parent) {
+        let get_deadline = |(shard, entry): (&PendingShard, &ShardEntry)| {
+            let context = parent.get_ownership_context(entry.header.shard);
+            match shard.select_readiness(parent) {
                 Some((_, ReadinessEffect::SilentOwner)) => {
-                    entry.failover.compute_shortened_deadline_ms()
+                    entry.compute_silence_deadline_ms(&context)
                 }
-                _ => entry.compute_expiry_ms(&parent.get_ownership_context(entry.header.shard)),
-            };
+                _ => entry.compute_expiry_ms(&context),
+            }
+        };
         let deadline_ms = self
             .shards
             .iter()
@@ -462,8 +465,14 @@ fn has_block_of_tick(state: &MasterState, time_ms: u64, tick_ms: u64) -> bool {
 
 /// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits
 /// a loaded cluster's tick over three blocks (`journal/rated-load.md`), and on a fast cluster makes
-/// every shard wait for a slow one (`journal/isolation.md`).
-fn compute_deadline_ms(tick_ms: u64, awaited_count: usize, mut arrivals_ms: Vec<u64>) -> u64 {
+/// every shard wait for a slow one (`journal/isolation.md`). The wait grows with `round_trip_ms`, because a
+/// straggler's own master block comes a round of votes later (`journal/early-master-ref.md`).
+fn compute_deadline_ms(
+    tick_ms: u64,
+    round_trip_ms: u64,
+    awaited_count: usize,
+    mut arrivals_ms: Vec<u64>,
+) -> u64 {
     let Some(majority_index) = ((arrivals_ms.len() + awaited_count) * 3 / 4).checked_sub(1) else {
         return tick_ms + TIMING.proposal_deadline_ms;
     };
@@ -472,10 +481,12 @@ fn compute_deadline_ms(tick_ms: u64, awaited_count: usize, mut arrivals_ms: Vec<
     arrivals_ms
         .get(majority_index)
         .map_or(latest_ms, |majority_ms| {
-            let timeout_ms = (2 * (majority_ms - arrivals_ms[0])).clamp(
-                TIMING.min_straggler_timeout_ms,
-                TIMING.max_straggler_timeout_ms,
-            );
+            let timeout_ms = (2 * (majority_ms - arrivals_ms[0]))
+                .clamp(
+                    TIMING.min_straggler_timeout_ms,
+                    TIMING.max_straggler_timeout_ms,
+                )
+                .max(round_trip_ms / 3);
             (majority_ms + timeout_ms).clamp(tick_ms, latest_ms)
         })
 }

@@ -4,7 +4,7 @@
 //! therefore lists an outage that the original chain lacks, and two states show that they are on
 //! different branches even when every block between them has been pruned.
 //!
-//! From protocol version 4 a block's `state_hash` ends with a *branch tag*, which names its last outage.
+//! A block's `state_hash` ends with a *branch tag*, which names its last outage.
 //! A list of outages then decides whether a single summary is on its branch.
 
 use std::collections::BTreeSet;

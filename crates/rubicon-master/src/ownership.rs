@@ -7,10 +7,10 @@
 //! - **Stale owner.** The standby has inbound data that the owner has not read. Only blocks that
 //!   read it renew the deadline.
 //! - **Silent owner.** The standby gets no answer from the owner. The deadline comes a tick sooner,
-//!   so an owner that is alive and on time keeps the shard.
+//!   so an owner that is alive and on time keeps the shard. After a stall, it has already passed.
 //!
-//! The leader decides which blocks become final, so a late block proves nothing about its owner. From
-//! protocol version 3, the last two effects therefore need a quorum's failover votes, and without
+//! The leader decides which blocks become final, so a late block proves nothing about its owner. The
+//! last two effects therefore need a quorum's failover votes, and without
 //! either the owner has at least [`UNCERTIFIED_TIMEOUT_MS`].
 //!
 //! While over a third of the shards are late, the verifiers are the likely cause, and the deadline of
@@ -34,13 +34,6 @@ const TIMEOUTS_MS: [u64; 3] = [
 
 /// The age of a shard's last final block up to which its deadline waits while many shards are late.
 pub const OVERLOAD_TIMEOUT_MS: u64 = MAX_AGE_MS;
-
-/// The first protocol version whose rules measure a shard's own delay only on the master chain's
-/// clock, and wait out an overload.
-const LIVE_AGE_VERSION: u32 = 3;
-
-/// The first protocol version with failover votes.
-pub(crate) const FAILOVER_VOTE_VERSION: u32 = 3;
 
 /// The least timeout of an owner against which the verifiers have not voted. It outlasts the
 /// inclusion duty, so a leader that omits the owner's blocks is replaced first.
@@ -71,13 +64,6 @@ pub const STALE_MASTER_REF_MS: u64 = 3 * TICK_MS;
 /// How far a ready collator may be behind the shard's final tip, for the statement's transit.
 const MAX_READINESS_LAG_BLOCKS: u64 = 2;
 
-/// In protocol version 1 a claim has a deadline of its own, every block renews the owner's, and
-/// statements act on late shards but not on silent owners.
-mod v1 {
-    pub const VERSION: u32 = 1;
-    pub const CLAIM_TIMEOUT_MS: u64 = 1_350;
-}
-
 /// One shard's ownership timers.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Failover {
@@ -95,8 +81,6 @@ struct Claim {
     collator: u16,
     /// The `master_ref` from which a block counts as progress.
     complete_master_height: u64,
-    /// The claim's own deadline in protocol version 1, and otherwise 0.
-    due_ms: u64,
 }
 
 impl Default for Failover {
@@ -112,15 +96,10 @@ impl Default for Failover {
 }
 
 impl Failover {
-    /// The live time at which the owner loses the shard unless it makes progress. From protocol
-    /// version 3, it may have longer unless the verifiers vote against it.
+    /// The live time at which the owner loses the shard unless it makes progress. It may have
+    /// longer unless the verifiers vote against it.
     pub fn deadline_ms(&self) -> u64 {
         self.deadline_ms
-    }
-
-    /// The deadline after a statement with [`ReadinessEffect::SilentOwner`].
-    pub fn compute_shortened_deadline_ms(&self) -> u64 {
-        self.deadline_ms.saturating_sub(TICK_MS)
     }
 
     /// The live time from which the preferred owner may take the shard back.
@@ -142,8 +121,8 @@ pub enum ReadinessEffect {
 
 impl ReadinessEffect {
     /// Whether a statement has this effect only with a [`certificate`](Readiness::certificate).
-    pub fn needs_certificate(self, protocol_version: u32) -> bool {
-        self != Self::Failback && protocol_version >= FAILOVER_VOTE_VERSION
+    pub fn needs_certificate(self) -> bool {
+        self != Self::Failback
     }
 }
 
@@ -154,7 +133,6 @@ pub(crate) struct OwnershipContext<'a> {
     pub clock: &'a LiveClock,
     /// The time of the master block.
     pub time_ms: u64,
-    pub protocol_version: u32,
 }
 
 impl ShardEntry {
@@ -166,7 +144,7 @@ impl ShardEntry {
             self.header.master_ref,
         );
         (failover.claim).take_if(|claim| master_ref >= claim.complete_master_height);
-        if failover.claim.is_none() || context.protocol_version == v1::VERSION {
+        if failover.claim.is_none() {
             if now_ms - failover.term_started_ms >= STABLE_TERM_MS {
                 failover.backoff_level = 0;
             }
@@ -182,9 +160,7 @@ impl ShardEntry {
     /// Keeps the deadline a tick ahead, unless the owner is silent or has replaced another recently.
     pub(crate) fn record_overload(&mut self, context: &OwnershipContext) {
         let progress_height = match &self.failover.claim {
-            _ if context.protocol_version < LIVE_AGE_VERSION || self.failover.backoff_level > 0 => {
-                return;
-            }
+            _ if self.failover.backoff_level > 0 => return,
             Some(claim) if claim.complete_master_height == 0 => return,
             Some(_) => self.header.master_ref,
             None => self.finalized_at,
@@ -197,25 +173,13 @@ impl ShardEntry {
     /// Whether the shard has missed a tick. Its `master_ref` is then always old. Taking it over would
     /// bypass the back-off, and discard an attempt that only needs longer.
     fn is_late(&self, context: &OwnershipContext) -> bool {
-        let clock = context.clock;
-        match context.protocol_version {
-            v1::VERSION => false,
-            LIVE_AGE_VERSION.. => {
-                clock.get_age_ms(self.finalized_at) >= 2 * TICK_MS - FINALITY_JITTER_MS
-            }
-            _ => {
-                let ignores_queue = clock.is_older_than(self.header.master_ref, MAX_AGE_MS)
-                    && !clock.is_older_than(self.finalized_at, TICK_MS);
-                !ignores_queue
-                    && context.time_ms.saturating_sub(self.header.chain_time_ms) >= 2 * TICK_MS
-            }
-        }
+        context.clock.get_age_ms(self.finalized_at) >= 2 * TICK_MS - FINALITY_JITTER_MS
     }
 
     /// The live time at which the owner is replaced, unless a block or a statement comes first.
     pub(crate) fn compute_expiry_ms(&self, context: &OwnershipContext) -> u64 {
         let (failover, clock) = (&self.failover, context.clock);
-        if failover.claim.is_some() || context.protocol_version < FAILOVER_VOTE_VERSION {
+        if failover.claim.is_some() {
             return failover.deadline_ms;
         }
         let progress_ms = (clock.now_ms()).saturating_sub(clock.get_age_ms(self.finalized_at));
@@ -223,14 +187,22 @@ impl ShardEntry {
         failover.deadline_ms.max(start_ms + UNCERTIFIED_TIMEOUT_MS)
     }
 
+    /// The deadline after a statement with [`ReadinessEffect::SilentOwner`]. Here a stall of the master
+    /// chain counts in full, because the verifiers have probed the owner themselves.
+    pub(crate) fn compute_silence_deadline_ms(&self, context: &OwnershipContext) -> u64 {
+        let age_ms = context.time_ms.saturating_sub(self.header.chain_time_ms);
+        (self.failover.deadline_ms.saturating_sub(TICK_MS))
+            .min(context.clock.now_ms() + TIMEOUTS_MS[0].saturating_sub(age_ms))
+    }
+
     /// See [`MasterState::find_timeout_time_ms`](crate::MasterState::find_timeout_time_ms).
     pub(crate) fn find_timeout_time_ms(&self, context: &OwnershipContext) -> Option<u64> {
-        let timeout_ms = match context.protocol_version {
-            FAILOVER_VOTE_VERSION.. => UNCERTIFIED_TIMEOUT_MS,
-            _ => TIMEOUTS_MS[0],
-        };
         (self.failover.claim.is_none() && context.clock.now_ms() >= self.compute_expiry_ms(context))
-            .then_some(self.header.chain_time_ms.saturating_add(timeout_ms))
+            .then_some(
+                self.header
+                    .chain_time_ms
+                    .saturating_add(UNCERTIFIED_TIMEOUT_MS),
+            )
     }
 
     /// What `readiness` would do.
@@ -242,8 +214,7 @@ impl ShardEntry {
         let (height, complete_master_height) = (readiness.height, readiness.complete_master_height);
         let effect =
             self.evaluate_readiness(context, readiness.collator, height, complete_master_height)?;
-        let has_evidence =
-            readiness.certificate.is_some() || !effect.needs_certificate(context.protocol_version);
+        let has_evidence = readiness.certificate.is_some() || !effect.needs_certificate();
         (readiness.term == self.term && has_evidence).then_some(effect)
     }
 
@@ -256,15 +227,11 @@ impl ShardEntry {
         complete_master_height: u64,
     ) -> Option<ReadinessEffect> {
         let OwnershipContext {
-            collators,
-            clock,
-            protocol_version,
-            ..
+            collators, clock, ..
         } = *context;
         let is_stale = |master_height| clock.is_older_than(master_height, STALE_MASTER_REF_MS);
         let is_caught_up = self.header.height.saturating_sub(height) <= MAX_READINESS_LAG_BLOCKS;
-        let silence = (protocol_version != v1::VERSION
-            && self.failover.claim.is_none()
+        let silence = (self.failover.claim.is_none()
             && height == self.header.height
             && height > 0
             && self.failover.backoff_level == 0)
@@ -276,7 +243,7 @@ impl ShardEntry {
         {
             None
         } else if self.is_late(context) {
-            silence.filter(|_| protocol_version >= LIVE_AGE_VERSION)
+            silence
         } else if collator == collators[0]
             && clock.now_ms() >= self.failover.compute_failback_time_ms()
         {
@@ -301,19 +268,13 @@ impl ShardEntry {
             self.apply_readiness(context, readiness);
         }
         let is_expired = now_ms >= self.compute_expiry_ms(context);
-        let is_due = |claim: &mut Claim| match context.protocol_version {
-            v1::VERSION => now_ms >= claim.due_ms,
-            _ => is_expired,
-        };
         // Two standbys must not pass the shard to each other for ever, so the rotation decides between them.
-        let can_choose_successor = |claim: &Claim| {
-            context.protocol_version < LIVE_AGE_VERSION
-                || [self.owner, claim.collator].contains(&collators[0])
-        };
+        let can_choose_successor =
+            |claim: &Claim| [self.owner, claim.collator].contains(&collators[0]);
         if let Some(claim) = self
             .failover
             .claim
-            .take_if(is_due)
+            .take_if(|_| is_expired)
             .filter(can_choose_successor)
         {
             self.replace_failed_owner(collators, claim.collator, now_ms);
@@ -356,14 +317,9 @@ impl ShardEntry {
             ..
         } = *readiness;
         let now_ms = context.clock.now_ms();
-        let due_ms = match context.protocol_version {
-            v1::VERSION => now_ms + v1::CLAIM_TIMEOUT_MS,
-            _ => 0,
-        };
         let create_claim = |complete_master_height| Claim {
             collator,
             complete_master_height,
-            due_ms,
         };
         match self.find_effect(context, readiness) {
             Some(ReadinessEffect::Failback) => self.start_term(collator, now_ms),
@@ -372,7 +328,7 @@ impl ShardEntry {
             }
             Some(ReadinessEffect::SilentOwner) => {
                 self.failover.claim = Some(create_claim(0));
-                self.failover.deadline_ms = self.failover.compute_shortened_deadline_ms();
+                self.failover.deadline_ms = self.compute_silence_deadline_ms(context);
             }
             None => {}
         }

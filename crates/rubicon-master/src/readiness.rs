@@ -1,17 +1,11 @@
 //! A standby's signed offer to take over a shard.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Epoch, Hash, SecretKey, ShardId, Signature, encode};
 
 use crate::Certificate;
 
 const READINESS_NAMESPACE: &[u8] = b"rubicon/readiness";
-
-/// Set in the encoded `collator` if a certificate follows the signature. A statement without one
-/// keeps the encoding of protocol versions 1 and 2.
-const CERTIFICATE_FLAG: u16 = 1 << 15;
 
 /// What a failover vote signs: the verifier has found the owner of `shard` in `term` silent or
 /// stale, while the shard's final block had `height`.
@@ -36,7 +30,7 @@ impl OwnerFault {
 ///
 /// A standby sends one per tick while [`MasterState::evaluate_readiness`](crate::MasterState::evaluate_readiness)
 /// finds that it has an effect.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Readiness {
     /// The signer's collator index.
     pub collator: u16,
@@ -50,36 +44,9 @@ pub struct Readiness {
     pub complete_master_height: u64,
     /// Covers the chain id and the fields above.
     pub signature: Signature,
-    /// A quorum's votes for [`get_owner_fault`](Self::get_owner_fault). Protocol version 3 needs
-    /// them for any effect but a failback, and earlier versions refuse them.
+    /// A quorum's votes for [`get_owner_fault`](Self::get_owner_fault). Every effect but a
+    /// failback needs them.
     pub certificate: Option<Certificate>,
-}
-
-impl BorshSerialize for Readiness {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flag = self.certificate.as_ref().map_or(0, |_| CERTIFICATE_FLAG);
-        (self.collator | flag, self.get_owner_fault()).serialize(writer)?;
-        (self.complete_master_height, self.signature).serialize(writer)?;
-        (self.certificate.iter()).try_for_each(|certificate| certificate.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for Readiness {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (flagged_collator, shard, term, height, complete_master_height, signature) =
-            <(u16, _, _, _, _, _)>::deserialize_reader(reader)?;
-        Ok(Self {
-            collator: flagged_collator & !CERTIFICATE_FLAG,
-            shard,
-            term,
-            height,
-            complete_master_height,
-            signature,
-            certificate: (flagged_collator & CERTIFICATE_FLAG != 0)
-                .then(|| Certificate::deserialize_reader(reader))
-                .transpose()?,
-        })
-    }
 }
 
 impl Readiness {

@@ -1,6 +1,6 @@
 //! The master state and its transition function.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{
@@ -34,7 +34,7 @@ pub struct ShardEntry {
 }
 
 /// The result of applying the master blocks up to `height`.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MasterState {
     /// The last block's height.
     pub height: u64,
@@ -48,47 +48,14 @@ pub struct MasterState {
     pub shards: Vec<ShardEntry>,
     /// The accounts that forward into a congested destination, each with its target.
     pub congested_forwarders: BTreeMap<Address, Address>,
-    /// The chain's latest interruptions. Empty in epoch 0.
+    /// The chain's latest interruptions.
     pub outages: Outages,
     /// The configuration of the last block's epoch, or of the next one if that block ended its epoch.
     pub config: Arc<BaseConfig>,
     /// The later changes of `fee`, `limits` and `money` in that configuration.
     pub revisions: Revisions,
-    /// The members that join and leave. Before protocol version 3 it is empty, and not encoded.
+    /// The members that join and leave.
     pub handover: Arc<Handover>,
-}
-
-/// Implements Borsh for the fields of every version, followed by `handover`.
-macro_rules! implement_encoding {
-    ($($field:ident)*) => {
-        impl BorshSerialize for MasterState {
-            fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-                let Self { $($field,)* handover } = self;
-                $($field.serialize(writer)?;)*
-                match self.config.has_v3_rules() {
-                    true => handover.serialize(writer),
-                    false => Ok(()),
-                }
-            }
-        }
-
-        impl BorshDeserialize for MasterState {
-            fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-                let mut state = Self {
-                    $($field: BorshDeserialize::deserialize_reader(reader)?,)*
-                    handover: Arc::default(),
-                };
-                if state.config.has_v3_rules() {
-                    state.handover = BorshDeserialize::deserialize_reader(reader)?;
-                }
-                Ok(state)
-            }
-        }
-    };
-}
-
-implement_encoding! {
-    height block_hash time_ms clock shards congested_forwarders outages config revisions
 }
 
 /// A master block does not follow from a state.
@@ -153,15 +120,8 @@ impl MasterState {
     /// Commits to every field but `block_hash`, which itself commits to this hash. To verify a
     /// state from a peer, use [`is_result_of`](Self::is_result_of).
     pub fn hash(&self) -> Hash {
-        // The block that ends an epoch has the next epoch's configuration, but not its rules.
-        let ends_epoch =
-            (self.handover.previous.as_ref()).is_some_and(|(_, height)| *height == self.height);
-        match self.outages.0.last() {
-            Some(resumption) if self.config.has_v4_rules() && !ends_epoch => {
-                set_branch_tag(self.hash_fields(), resumption.time_ms)
-            }
-            _ => self.hash_fields(),
-        }
+        let hash = self.hash_fields();
+        (self.outages.0.last()).map_or(hash, |resumption| set_branch_tag(hash, resumption.time_ms))
     }
 
     fn hash_fields(&self) -> Hash {
@@ -178,19 +138,10 @@ impl MasterState {
             handover,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
-        match config.protocol_version {
-            _ if **handover != Handover::default() => Hash::of_value(
-                "rubicon/master-state",
-                &(fields, outages, config, revisions, handover),
-            ),
-            _ if revisions.count() > 0 => Hash::of_value(
-                "rubicon/master-state",
-                &(fields, outages, config, revisions),
-            ),
-            // Protocol version 1 commits to its configuration only through the chain id.
-            1 if *outages == Outages::default() => Hash::of_value("rubicon/master-state", &fields),
-            _ => Hash::of_value("rubicon/master-state", &(fields, outages, config)),
-        }
+        Hash::of_value(
+            "rubicon/master-state",
+            &(fields, outages, config, revisions, handover),
+        )
     }
 
     /// Whether this is the state after `block`.
@@ -305,7 +256,6 @@ impl MasterState {
             collators: &self.config.shards[shard.index()].collators,
             clock: &self.clock,
             time_ms: self.time_ms,
-            protocol_version: self.config.protocol_version,
         }
     }
 
@@ -336,7 +286,7 @@ impl MasterState {
             // A recovery cancels the prepared epoch, whose number it has taken.
             Arc::make_mut(&mut next.handover).pending = None;
         }
-        if gap_ms >= MIN_OUTAGE_MS && config.protocol_version >= 2 {
+        if gap_ms >= MIN_OUTAGE_MS {
             next.outages.record_resumption(block.height, block.time_ms);
         }
         let is_overloaded = self.has_many_late_shards(block.time_ms);
@@ -345,7 +295,6 @@ impl MasterState {
                 collators: &config.shards[shard.index()].collators,
                 clock: &next.clock,
                 time_ms: block.time_ms,
-                protocol_version: config.protocol_version,
             };
             for CertifiedHeader { header, .. } in block.get_shard_headers(shard) {
                 check_extension(&entry.header, &entry.header_hash, header, self.height).map_err(

@@ -76,8 +76,8 @@ impl StateProof {
 }
 
 impl MasterState {
-    /// Whether `config` is that of its epoch. A state from a peer needs this check, because the
-    /// state hash of epoch 0 does not cover the configuration.
+    /// Whether `config` is that of its epoch. The last block of an epoch names a configuration that a
+    /// recovery may have replaced.
     fn has_epoch_config(&self, verifier: &FinalityVerifier) -> bool {
         (verifier.get_epoch(self.config.epoch)).is_some_and(|epoch| epoch.config == self.config)
     }

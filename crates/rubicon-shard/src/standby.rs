@@ -67,8 +67,7 @@ impl Standby {
         let fault = context.create_owner_fault(height);
         let certificate = (self.certified_fault.as_ref())
             .and_then(|(subject, certificate)| (*subject == fault).then_some(certificate));
-        if certificate.is_none() && effect.needs_certificate(context.master.config.protocol_version)
-        {
+        if certificate.is_none() && effect.needs_certificate() {
             if is_request_due {
                 context.push_action(Action::RequestFailoverVotes(fault));
             }

@@ -163,13 +163,9 @@ fn readiness_signature_covers_every_field() {
 }
 
 #[test]
-fn failover_votes_are_valid_only_for_their_statement_and_from_version_3() {
-    for (scheme, protocol_version) in SCHEMES
-        .into_iter()
-        .flat_map(|scheme| [(scheme, 2), (scheme, 3)])
-    {
-        let mut genesis = create_genesis(1, 4, scheme);
-        genesis.config.protocol_version = protocol_version;
+fn failover_votes_are_valid_only_for_their_statement() {
+    for scheme in SCHEMES {
+        let genesis = create_genesis(1, 4, scheme);
         let (epoch, mut chain) = (genesis.first_epoch(), Chain::from_genesis(genesis));
         let (committees, mut readiness) = (Committees::new(&epoch), chain.sign_readiness(1));
         let fault = readiness.get_owner_fault();
@@ -178,10 +174,7 @@ fn failover_votes_are_valid_only_for_their_statement_and_from_version_3() {
             let signer = VoteSigner::new(&epoch, &create_validator_key(validator));
             collector.add(validator, signer.sign_owner_fault(&fault))
         });
-        assert_eq!(
-            committees.verify_readiness(&readiness).is_ok(),
-            protocol_version == 3
-        );
+        assert_eq!(committees.verify_readiness(&readiness), Ok(()));
         assert_eq!(decode::<Readiness>(&encode(&readiness)).unwrap(), readiness);
 
         chain.run_ticks(1, |_, _| true);

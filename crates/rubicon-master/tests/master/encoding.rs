@@ -1,9 +1,9 @@
 //! Golden bytes. A failure here means that stored blocks or signatures are no longer valid.
 
 use rubicon_master::{Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, Vote};
-use rubicon_types::{Hash, Header, ShardId, Signature, VoteScheme, encode};
+use rubicon_types::{Hash, Header, ShardId, Signature, encode};
 
-use crate::fixture::{Chain, create_collator_key, create_genesis, create_validator_key};
+use crate::fixture::{Chain, create_collator_key, create_validator_key};
 
 #[test]
 fn votes_and_certificates_keep_their_layout() {
@@ -38,7 +38,7 @@ fn block_state_and_keys_keep_their_digests() {
         signature: [8; 48],
     };
     let block = MasterBlock {
-        epoch: 0,
+        epoch: 1,
         height: 1,
         parent_hash: Hash([2; 32]),
         time_ms: 3,
@@ -60,10 +60,7 @@ fn block_state_and_keys_keep_their_digests() {
         ..MasterBlock::default()
     };
     let keys = rubicon_master::derive_validator_keys(&create_validator_key(0));
-    let mut genesis = create_genesis(2, 1, VoteScheme::Ed25519);
-    (genesis.config.epoch, genesis.config.protocol_version) = (0, 1);
-    let mut chain = Chain::from_genesis(genesis);
-    chain.run_ticks(10, |_, _| true);
+    let chain = Chain::start(2);
     let digests = [
         Hash::of(&encode(&block)),
         block.hash(),
@@ -72,6 +69,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[2e9df5eb1a56, 43dfbbd2807d, bf26466958b9, c6e5c90a503f]"
+        "[43c171413637, ede2696009ab, 120265406231, c6e5c90a503f]"
     );
 }

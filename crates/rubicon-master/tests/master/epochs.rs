@@ -17,14 +17,15 @@ const PARENT_HEIGHT: u64 = 10;
 /// The index of the first key of the validators that replace those of the genesis.
 const NEW_KEY_OFFSET: u16 = 100;
 
+/// The summary of an empty block of protocol versions 2 to 4.
 fn create_summary(epoch: u32, height: u64, time_ms: u64) -> BlockSummary {
-    MasterBlock {
+    BlockSummary {
         epoch,
         height,
         time_ms,
-        ..MasterBlock::default()
+        evidence_hash: Hash::of_value("rubicon/master-evidence", &[0_u32; 4]),
+        ..MasterBlock::default().summarize()
     }
-    .summarize()
 }
 
 fn create_start(previous: &Epoch) -> EpochStart {

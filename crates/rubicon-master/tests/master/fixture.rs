@@ -132,7 +132,7 @@ impl Chain {
         while self.now_ms < end_ms {
             if self
                 .mempool
-                .get_proposal_time_ms(&self.state, self.state.time_ms, self.now_ms)
+                .get_proposal_time_ms(&self.state, self.state.time_ms, 0, self.now_ms)
                 <= self.now_ms
             {
                 let (block, state) = self.mempool.build_block(
@@ -174,10 +174,10 @@ impl Chain {
         )
     }
 
-    /// Submits that statement, with the verifiers' votes if the protocol version has them.
+    /// Submits that statement, with the verifiers' votes.
     pub fn submit_readiness(&mut self, collator: u16) {
         self.mempool.insert_readiness(Readiness {
-            certificate: (self.state.config.has_v3_rules()).then_some(PLACEHOLDER_CERTIFICATE),
+            certificate: Some(PLACEHOLDER_CERTIFICATE),
             ..self.sign_readiness(collator)
         });
     }

@@ -26,10 +26,10 @@ fn count_ticks_until_failback(chain: &mut Chain) -> u64 {
 }
 
 #[test]
-fn standby_builds_in_the_tick_after_two_missed_ones_in_version_2() {
+fn only_the_shard_of_a_stopped_owner_passes_to_its_standby() {
     for shard_count in [1, 3] {
-        let mut chain = start_chain(shard_count, 2);
-        assert_eq!(count_ticks_until_progress(&mut chain, &[1]), 3);
+        let mut chain = Chain::start(shard_count);
+        assert_eq!(count_ticks_until_progress(&mut chain, &[1]), 6);
         assert_eq!(chain.get_ownership(), (1, 1));
         assert!(chain.state.shards[1..].iter().all(|entry| entry.term == 0));
     }
@@ -38,7 +38,7 @@ fn standby_builds_in_the_tick_after_two_missed_ones_in_version_2() {
 #[test]
 fn owner_has_three_seconds_unless_the_verifiers_vote_against_it() {
     for (has_votes, expected_tick_count) in [(false, 5), (true, 1)] {
-        let mut chain = start_chain(3, 3);
+        let mut chain = Chain::start(3);
         let tick_count = (1..20).find(|_| {
             match has_votes {
                 true => chain.submit_readiness(1),
@@ -53,7 +53,7 @@ fn owner_has_three_seconds_unless_the_verifiers_vote_against_it() {
 
 #[test]
 fn leader_cannot_give_effect_to_a_claim_without_the_verifiers_votes() {
-    let mut chain = start_chain(1, 3);
+    let mut chain = Chain::start(1);
     let master_ref = chain.state.height;
     for _ in 0..10 {
         let build_state = |readiness| {
@@ -98,26 +98,24 @@ fn master_stall_does_not_count_against_the_owner() {
 
 #[test]
 fn timeout_expires_even_if_every_master_block_is_late() {
-    for (protocol_version, block_count) in [(2, 5), (3, 11), (4, 11)] {
-        let mut chain = start_chain(1, protocol_version);
-        for _ in 0..block_count {
-            chain.now_ms += 2 * TICK_MS;
-            chain.run_ticks(1, |_, _| false);
-        }
-        assert_eq!(chain.get_ownership(), (1, 1));
+    let mut chain = Chain::start(1);
+    for _ in 0..11 {
+        chain.now_ms += 2 * TICK_MS;
+        chain.run_ticks(1, |_, _| false);
     }
+    assert_eq!(chain.get_ownership(), (1, 1));
 }
 
 #[test]
-fn verifiers_votes_replace_an_owner_within_five_late_master_blocks() {
-    for protocol_version in [3, 4] {
-        let mut chain = start_chain(1, protocol_version);
-        for _ in 0..5 {
-            chain.now_ms += 2 * TICK_MS;
-            chain.submit_readiness(1);
-            chain.run_ticks(1, |_, _| false);
-        }
-        assert_eq!(chain.get_ownership(), (1, 1));
+fn verifiers_votes_replace_an_owner_in_the_first_master_block_after_a_stall() {
+    for stalled_tick_count in [2, 4, 10] {
+        let mut chain = Chain::start(2);
+        chain.now_ms += stalled_tick_count * TICK_MS;
+        chain.submit_readiness(1);
+        chain.blocks.clear();
+        chain.run_until(chain.now_ms + 10);
+        assert_eq!((chain.blocks.len(), chain.get_ownership()), (1, (1, 1)));
+        assert_eq!(chain.state.shards[1].term, 0);
     }
 }
 
@@ -233,28 +231,6 @@ fn stale_master_ref_moves_the_shard_only_to_a_standby_with_newer_data() {
 }
 
 #[test]
-fn owner_with_old_chain_times_keeps_the_shard_only_if_it_reads_its_queue() {
-    for does_owner_read in [true, false] {
-        let mut genesis = create_genesis(1, 1, VoteScheme::Ed25519);
-        genesis.config.protocol_version = 2;
-        let mut chain = Chain::from_genesis(genesis);
-        let mut master_heights = vec![0; 3];
-        for index in 0..20 {
-            chain.submit_readiness(1);
-            master_heights.push(chain.state.height);
-            chain.run_ticks(1, |owner, header| {
-                if owner == 0 {
-                    header.chain_time_ms -= 3 * TICK_MS;
-                    header.master_ref = master_heights[index] * u64::from(does_owner_read);
-                }
-                true
-            });
-        }
-        assert_eq!(chain.get_ownership().0, u16::from(!does_owner_read));
-    }
-}
-
-#[test]
 fn standby_cannot_take_a_healthy_shard() {
     let mut chain = Chain::start(1);
     for _ in 0..30 {
@@ -294,45 +270,9 @@ fn statements_cannot_shorten_a_term_that_has_backed_off() {
 }
 
 #[test]
-fn version_1_ignores_a_silent_owner_and_gives_a_claim_its_own_deadline() {
-    let mut genesis = create_genesis(1, 1, VoteScheme::Ed25519);
-    (genesis.config.epoch, genesis.config.protocol_version) = (0, 1);
-    let mut chain = Chain::from_genesis(genesis);
-    chain.run_ticks(10, |_, _| true);
-    chain.submit_readiness(1);
-    chain.run_ticks(1, |_, _| false);
-    assert_eq!(chain.get_ownership(), (0, 0));
-    let master_ref = chain.state.height;
-    let produce_stale = |_, header: &mut Header| {
-        header.master_ref = master_ref;
-        true
-    };
-    chain.run_ticks(10, produce_stale);
-    chain.submit_readiness(1);
-    chain.run_ticks(3, produce_stale);
-    let deadline_ms = chain.state.shards[0].failover.deadline_ms();
-    assert_eq!(
-        (chain.get_ownership().0, deadline_ms),
-        (0, chain.state.clock.now_ms() + 1_350)
-    );
-    chain.run_ticks(1, produce_stale);
-    assert_eq!(chain.get_ownership(), (1, 1));
-}
-
-fn start_chain(shard_count: u16, protocol_version: u32) -> Chain {
-    let mut genesis = create_genesis(shard_count, 1, VoteScheme::Ed25519);
-    genesis.config.protocol_version = protocol_version;
-    let mut chain = Chain::from_genesis(genesis);
-    chain.run_ticks(10, |_, _| true);
-    chain
-}
-
-#[test]
-fn backdating_standby_returns_the_shard_from_version_3() {
-    for (protocol_version, backdated_tick_count, expected_owner) in
-        [(2, 0, 0), (2, 2, 1), (3, 0, 0), (3, 1, 0), (3, 2, 0)]
-    {
-        let mut chain = start_chain(2, protocol_version);
+fn backdating_standby_returns_the_shard() {
+    for backdated_tick_count in 0..=2 {
+        let mut chain = Chain::start(2);
         chain.submit_readiness(1);
         chain.run_ticks(1, |_, header| header.shard.0 != 0);
         assert_eq!(chain.get_ownership(), (1, 1));
@@ -348,8 +288,8 @@ fn backdating_standby_returns_the_shard_from_version_3() {
         }
         assert_eq!(
             chain.get_ownership().0,
-            expected_owner,
-            "version {protocol_version}, backdated by {backdated_tick_count} ticks"
+            0,
+            "backdated by {backdated_tick_count} ticks"
         );
     }
 }
@@ -357,10 +297,7 @@ fn backdating_standby_returns_the_shard_from_version_3() {
 #[test]
 fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
     let mut genesis = create_genesis(2, 1, VoteScheme::Ed25519);
-    (
-        genesis.config.protocol_version,
-        genesis.config.shards[0].collators,
-    ) = (3, vec![0, 1, 2]);
+    genesis.config.shards[0].collators = vec![0, 1, 2];
     let mut chain = Chain::from_genesis(genesis);
     chain.run_ticks(10, |_, _| true);
     chain.submit_readiness(1);
@@ -385,10 +322,8 @@ fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
 
 #[test]
 fn failover_waits_while_over_a_third_of_the_other_shards_are_late() {
-    for (protocol_version, late_count, expected_tick_count) in
-        [(2, 9, 2), (3, 4, 5), (3, 5, 6), (3, 9, 6)]
-    {
-        let mut chain = start_chain(9, protocol_version);
+    for (late_count, expected_tick_count) in [(4, 5), (5, 6), (9, 6)] {
+        let mut chain = Chain::start(9);
         let tick_count = (1..20).find(|_| {
             chain.run_ticks(1, |_, header| header.shard.0 >= late_count);
             chain.get_ownership() == (1, 1)
@@ -396,14 +331,14 @@ fn failover_waits_while_over_a_third_of_the_other_shards_are_late() {
         assert_eq!(
             tick_count,
             Some(expected_tick_count),
-            "version {protocol_version}, {late_count} late shards"
+            "{late_count} late shards"
         );
     }
 }
 
 #[test]
 fn last_shard_to_resume_after_an_overload_has_one_more_tick() {
-    let mut chain = start_chain(9, 3);
+    let mut chain = Chain::start(9);
     chain.run_ticks(3, |_, _| false);
     let header = create_child(
         &chain.state.shards[0].header,
@@ -419,7 +354,7 @@ fn last_shard_to_resume_after_an_overload_has_one_more_tick() {
 #[test]
 fn silent_owner_is_replaced_at_once_while_half_of_the_shards_are_late() {
     for missed_tick_count in 0..4 {
-        let mut chain = start_chain(16, 3);
+        let mut chain = Chain::start(16);
         let produce_half = |_, header: &mut Header| header.shard.0 % 2 == 1;
         chain.run_ticks(missed_tick_count, produce_half);
         chain.submit_readiness(1);

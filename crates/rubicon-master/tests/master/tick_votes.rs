@@ -243,7 +243,7 @@ fn leader_proposes_the_blocks_of_an_earlier_tick_at_once() {
     let Chain { mempool, state, .. } = &mut leader.chain;
     let now_ms = START_MS + TICK_MS + 10;
     state.time_ms = START_MS + 400;
-    assert!(mempool.get_proposal_time_ms(state, state.time_ms, now_ms) <= now_ms);
+    assert!(mempool.get_proposal_time_ms(state, state.time_ms, 0, now_ms) <= now_ms);
 }
 
 #[test]
@@ -262,7 +262,7 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.default_hashes.values_mut()).for_each(|hash| *hash = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[2d85390c4969, bbba1fde11ab]");
+    assert_eq!(format!("{digests:?}"), "[efe2f3c2d671, d37dbe7aa7f0]");
 }
 
 #[test]

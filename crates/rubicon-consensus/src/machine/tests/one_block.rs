@@ -304,13 +304,16 @@ fn leader_proposes_once_a_quorum_lists_a_block_of_every_running_shard() {
 }
 
 #[test]
-fn leader_waits_20_ms_for_the_last_quarter_of_the_shards() {
-    let (mut fixture, headers) = start_leader(4, 0);
-    fixture.request_proposal(2);
-    fixture.receive_tick_votes(&[0, 1, 2], &headers[..3]);
-    fixture.notarize_own_block(2);
-    assert_eq!(fixture.elapsed_ms, TICK_MS + 20);
-    assert_eq!(fixture.take_proposed_block().headers.len(), 3);
+fn leader_waits_20_ms_or_a_third_of_a_round_trip_for_the_last_quarter_of_the_shards() {
+    for (round_trip_ms, expected_ms) in [(0, 20), (210, 70)] {
+        let (mut fixture, headers) = start_leader(4, 0);
+        fixture.answer_probes(&[(fixture.get_term_leader(1), Some(round_trip_ms))]);
+        fixture.request_proposal(2);
+        fixture.receive_tick_votes(&[0, 1, 2], &headers[..3]);
+        fixture.notarize_own_block(2);
+        assert_eq!(fixture.elapsed_ms, TICK_MS + expected_ms);
+        assert_eq!(fixture.take_proposed_block().headers.len(), 3);
+    }
 }
 
 #[test]

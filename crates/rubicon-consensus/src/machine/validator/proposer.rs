@@ -52,7 +52,12 @@ impl Proposer {
         let due_ms = match has_ended_epoch {
             true if is_first_view => now_ms,
             true => self.parent_time_ms + TIMING.reproposal_delay_ms,
-            false => mempool.get_proposal_time_ms(parent, self.parent_time_ms, now_ms),
+            false => mempool.get_proposal_time_ms(
+                parent,
+                self.parent_time_ms,
+                context.round_trip.get_allowance_ms(1),
+                now_ms,
+            ),
         };
         if !is_parent_overdue && !context.poll_chain_time(due_ms) {
             return None;
