@@ -335,10 +335,12 @@ impl Clock {
                 self.runtime.adjust_clock(slew_us);
             }
             match self.request_sample(peer).await {
-                Some(sample) if sample.confirms_offset(0) => {
+                Some(sample) if sample.confirms_offset(0) && has_recent_head(&self.chain) => {
                     peer = self.select_next_peer(peer);
                     continue;
                 }
+                // Without blocks the leader stays the same, and its clock may be equally wrong.
+                Some(sample) if sample.confirms_offset(0) => {}
                 Some(sample) if sample.is_set => self.step_to_quorum().await,
                 _ => {}
             }
