@@ -1,5 +1,7 @@
 //! Drives the SDK's `CreditTracker`, which follows the clients' debits to settlement.
 
+use std::time::Duration;
+
 use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
 use rubicon_client::evidence::CreditQuery;
 use rubicon_ledger::PaymentsApplication;
@@ -9,6 +11,9 @@ use crate::{
     Cluster,
     client::{CALL_TIMEOUT, FLUSH_INTERVAL_MS},
 };
+
+/// The SDK's. Across regions, a collator needs over 2 s to find that no peer has a pruned block.
+const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
 
 impl Cluster {
     pub(crate) async fn settle_payments(self) {
@@ -71,7 +76,7 @@ impl Cluster {
     async fn fetch_bounces(&self, query: &CreditQuery) -> Option<(Vec<u64>, u64)> {
         let admission = self.choose_admission(query.shard)?;
         let call = admission.prove_settlement(query.set.clone());
-        match self.runtime.timeout(CALL_TIMEOUT, call).await? {
+        match self.runtime.timeout(PROOF_TIMEOUT, call).await? {
             Ok(evidence) => {
                 let bounced_lts = (self.clients.verifier)
                     .verify_settlement(query.shard, &query.set, &evidence)
