@@ -10,9 +10,10 @@ name=rubicon-$("$binary" --version | cut -d' ' -f2)-$(rustc -vV | sed -n 's/^hos
 output_directory=$target_directory/dist
 
 rm -rf "${output_directory:?}/$name"
-mkdir -p "$output_directory/$name/clients/python"
+mkdir -p "$output_directory/$name"/clients/{python,typescript}
 cp -R "$binary" README.md CHANGELOG.md LICENSE-APACHE LICENSE-MIT docs journal ops workloads "$output_directory/$name"
 cp -R clients/python/{pyproject.toml,rubicon_pay} "$output_directory/$name/clients/python"
+cp -R clients/typescript/{package.json,package-lock.json,tsconfig.json,src} "$output_directory/$name/clients/typescript"
 cp -R crates/rubicon-api/proto "$output_directory/$name"
 cd "$output_directory"
 tar -czf "$name.tar.gz" "$name"

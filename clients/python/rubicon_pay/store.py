@@ -1,4 +1,4 @@
-"""The SQLite file of signed payments. The TypeScript SDK has the same format (`docs/python.md`)."""
+"""The SQLite file of signed payments. `docs/idempotency.md` has its format."""
 
 import asyncio
 import contextlib

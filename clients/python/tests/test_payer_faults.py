@@ -130,8 +130,10 @@ def test_payer_outlives_a_killed_gateway(devnet: Devnet, scenario: Scenario) -> 
 
 
 def test_memory_is_bounded_and_calls_end_while_the_gateway_is_paused(
-    devnet: Devnet, scenario: Scenario
+    devnet: Devnet, scenario: Scenario, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # A recent read of the chain lets the payer sign during the pause.
+    monkeypatch.setattr("rubicon_pay.chain_state.MAX_RULES_AGE_S", 3600)
     orders = [Order(f"{n}", scenario.signer, [(scenario.recipient, 1)]) for n in range(300)]
 
     async def pay_during_pause() -> None:

@@ -275,6 +275,20 @@ class GetAccountResponse(_message.Message):
     chain_time_ms: int
     def __init__(self, exists: _Optional[bool] = ..., balance: _Optional[int] = ..., next_sequence: _Optional[int] = ..., is_closed: _Optional[bool] = ..., account: _Optional[bytes] = ..., shard: _Optional[int] = ..., height: _Optional[int] = ..., master_height: _Optional[int] = ..., proof: _Optional[bytes] = ..., header: _Optional[_Union[FinalHeader, _Mapping]] = ..., chain_time_ms: _Optional[int] = ...) -> None: ...
 
+class GetAccountsRequest(_message.Message):
+    __slots__ = ("addresses", "reader_height")
+    ADDRESSES_FIELD_NUMBER: _ClassVar[int]
+    READER_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    addresses: _containers.RepeatedScalarFieldContainer[bytes]
+    reader_height: int
+    def __init__(self, addresses: _Optional[_Iterable[bytes]] = ..., reader_height: _Optional[int] = ...) -> None: ...
+
+class GetAccountsResponse(_message.Message):
+    __slots__ = ("evidence",)
+    EVIDENCE_FIELD_NUMBER: _ClassVar[int]
+    evidence: bytes
+    def __init__(self, evidence: _Optional[bytes] = ...) -> None: ...
+
 class FinalHeader(_message.Message):
     __slots__ = ("header", "master_height", "master_proof")
     HEADER_FIELD_NUMBER: _ClassVar[int]
