@@ -121,8 +121,10 @@ impl RecoveryReviewer {
         };
         let own = start.classify_block(height, time_ms);
         let validators = &verifier.latest_epoch().config.validators;
-        let replaces_validators =
-            (starts.iter()).any(|approved| approved.start.config.validators != *validators);
+        // Any peer can append a start, so the first change of validators counts only with valid approvals.
+        let replaces_validators = (starts.iter())
+            .position(|approved| approved.start.config.validators != *validators)
+            .is_some_and(|index| verifier.create_branch(&starts[..=index]).is_some());
         let tally = match own {
             BlockCoverage::AfterProposal => Tally::default(),
             _ => self.fetch_tally(start, (height, time_ms)).await,

@@ -140,7 +140,7 @@ impl FinalityVerifier {
     }
 
     /// A verifier of the branch that continues a known epoch with `starts`, unless they are invalid.
-    pub(crate) fn create_branch(&self, starts: &[ApprovedEpochStart]) -> Option<Self> {
+    pub fn create_branch(&self, starts: &[ApprovedEpochStart]) -> Option<Self> {
         let previous = self.get_epoch(starts.first()?.start.config.epoch.checked_sub(1)?)?;
         let branch = Self(Arc::new(EpochNode::new(previous.clone(), None)));
         branch.add_epoch_starts(starts).ok().map(|()| branch)

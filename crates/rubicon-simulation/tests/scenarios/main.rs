@@ -9,6 +9,7 @@ mod capacity;
 mod clocks;
 mod crashes;
 mod downloads;
+mod drills;
 mod early_master_ref;
 mod epochs;
 mod evidence;
