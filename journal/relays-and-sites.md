@@ -52,8 +52,8 @@ The simulation, once each: five shards in the five regions, 500 payments/s with 
 | 40 | 109 of 129 MB | 19 of 128 MB | 2.2; 7.4; 9.3 MB | 2.6; 3.6; 9.5 MB |
 | 150 | 440 of 527 MB | 35 of 517 MB | 2.9; 8.0; 9.6 MB | 3.1; 4.9; 8.4 MB |
 
-At this low load the busiest still exceeds 1.5 times the median. Its excess, about 0.5 MB/s, is not relay traffic, which the test above shows to be even.
-It is probably the master leader's, which does not grow with the load; that was not confirmed.
+At this low load the busiest still exceeds 1.5 times the median. In a later run with 40 validators, the two busiest were the two master leaders of those 12 s,
+and the next sent 1.28 times the median. A leader's excess, about 0.9 MB/s there, is consensus traffic and not batches.
 
 ## Fetching from the own site
 
@@ -67,3 +67,23 @@ A replica asks up to eight verifiers of its own site first. In the runs above, 5
 
 **Wrong guess:** a peer that lacks a block says so within a round trip. It holds the request for 400 ms if that block is its next one, and in a returning site every peer
 has the same next block. A replica now answers at once if it knows of a later final block. The site still takes longer than with distant providers only; the cause of the rest was not found.
+
+## A site that lacks a block as a whole
+
+On 48 real machines at 450,000 payments/s, the collators of two sites lacked single slices for over 2.5 s after a failback. The returned owner's connections had closed during the partition,
+so its first large batches probably reached whole sites late. There, each request for a slice or block waited at one nearby peer after another, all of which were waiting for the same block.
+
+| Change | The simulation: 30 validators, of which one site gets no batch of one shard for 10 s |
+|---|---|
+| Before | 4 attempts aborted for a missing slice; verifiers lack up to 3 final blocks |
+| A hedge for a nearby peer also goes to another site | None aborted; 3 blocks |
+| And a replica that has not stored a final block does not hold requests for it | None aborted; 2 blocks |
+
+A collator also redials its verifiers once a shard has caught up. The simulation does not run that code, and its gain is not measured.
+
+**Found by a review:** listing the groups in the envelope had removed the bound on its size, so that one frame of empty groups cost a recipient 384 MB. It is now 24 KiB.
+
+## Open
+
+A collator calls a block pruned only after every holder has said that it lacks it, and asks them one after another. Across regions that takes seconds. In the random seed 1017 at commit b818c18e,
+settlement queries for old credits therefore never finished within the simulated client's timeout of 500 ms, which is now the SDK's. That cause is from the source; a trace showed only the timeouts.

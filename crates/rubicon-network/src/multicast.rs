@@ -26,6 +26,8 @@ use crate::relays::{GroupLatencies, MAX_CLOCK_DIFFERENCE_US};
 use crate::{Channel, Lane, Routing};
 
 const SIGNATURE_NAMESPACE: &[u8] = b"rubicon/multicast/2";
+/// Enough for the 10,000 processes of the largest genesis.
+const MAX_ENVELOPE_BYTES: usize = 24 << 10;
 /// Origins that send within one such interval choose different relays. It divides a tick.
 const ROTATION_INTERVAL_US: u64 = 100_000;
 /// The acknowledgement timeout, in addition to the observed latency and the transmission time.
@@ -271,10 +273,16 @@ fn verify_frame(
     sender: NodeId,
     frame: &Frame,
 ) -> Result<Option<(Envelope, Bytes)>, Rejection> {
-    let (channel, mut input) = (frame.channel, &frame.payload[..]);
+    let prefix = &frame.payload[..frame.payload.len().min(MAX_ENVELOPE_BYTES)];
+    let (channel, mut input) = (frame.channel, prefix);
     let (envelope, signature) = <(Envelope, Signature)>::deserialize(&mut input)
         .map_err(|_| Rejection::InvalidMulticast)?;
-    let (origin, payload) = (envelope.origin, frame.payload.slice_ref(input));
+    let (origin, envelope_bytes) = (envelope.origin, prefix.len() - input.len());
+    let mut payload = frame.payload.slice(envelope_bytes..);
+    // Inboxes count only the payload, so a small one must not keep its envelope in memory.
+    if payload.len() < envelope_bytes {
+        payload = Bytes::copy_from_slice(&payload);
+    }
     let is_forwarded = frame.kind == FrameKind::Forward;
     let is_well_formed = channel.get_policy().routing == Routing::Relayed
         && is_forwarded == (sender != origin)
@@ -349,19 +357,24 @@ mod tests {
     }
 
     #[test]
-    fn origin_cannot_make_a_relay_send_repeated_or_unlimited_copies() {
+    fn relay_refuses_repeated_members_and_oversized_groups_or_envelopes() {
         simulate(1, |context| async move {
             let runtime = SimulatedProcess::start(&context).runtime();
             let fabric = Fabric::new(100);
             let [origin, relay] = [0, 1].map(|id| fabric.start_node(&runtime, NodeId(id)));
             let max_id = MAX_GROUP_SIZE as u16;
-            for (group, is_accepted) in [
-                (Vec::from_iter(1..=max_id), true),
-                (Vec::from_iter(1..=max_id + 1), false),
-                (vec![1, 2, 2], false),
+            let pad_group = |count| [vec![vec![1]], vec![Vec::new(); count]].concat();
+            for (groups, is_accepted) in [
+                (vec![Vec::from_iter(1..=max_id)], true),
+                (vec![Vec::from_iter(1..=max_id + 1)], false),
+                (vec![vec![1, 2, 2]], false),
+                (pad_group(MAX_ENVELOPE_BYTES / 5), true),
+                (pad_group(MAX_ENVELOPE_BYTES / 4), false),
             ] {
                 let message = Frame::new(FrameKind::Message, CHANNEL, "batch".into());
-                let groups = vec![group.into_iter().map(NodeId).collect()];
+                let groups = (groups.into_iter())
+                    .map(|group| group.into_iter().map(NodeId).collect())
+                    .collect();
                 let (_, frame) = sign_message(&origin.endpoint, groups, message, 0);
                 let body = [frame.prefix, frame.payload].concat();
                 let frame = Frame::new(FrameKind::Relay, CHANNEL, body.into());

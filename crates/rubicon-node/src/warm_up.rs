@@ -9,11 +9,13 @@ use rubicon_runtime::{Priority, Runtime};
 use crate::{Node, RoleKind};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SYNC_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps each hold of a shard's state lock, and each job, to a few milliseconds.
 const ACCOUNTS_PER_JOB: usize = 1 << 14;
 
 /// A collator dials its verifiers, and a verifier allocates the key cache. The process is then ready.
 /// If the cache can hold every account's key, the verifier goes on to fill it at the lowest priority.
+/// On a collator, it never returns.
 pub(crate) async fn warm_up(runtime: Runtime, node: Node<impl Application>, role: RoleKind) {
     let (state, handles) = (node.master.get_state(), node.replicas.handles());
     let shards = (handles.iter()).map(|handle| &state.shards[handle.shard().index()]);
@@ -33,6 +35,24 @@ pub(crate) async fn warm_up(runtime: Runtime, node: Node<impl Application>, role
     node.is_warming_up.store(false, Ordering::Relaxed);
     if role == RoleKind::Verifier && key_count <= rubicon_crypto::MAX_CACHED_KEY_COUNT {
         fill_key_cache(&runtime, &node).await;
+    }
+    if role == RoleKind::Collator {
+        redial_verifiers(&runtime, &node).await;
+    }
+}
+
+/// Dials again whenever a shard has caught up. A partition closes the connections, and the shard
+/// may return to this collator a tick later.
+async fn redial_verifiers(runtime: &Runtime, node: &Node<impl Application>) {
+    let mut previous_count = usize::MAX;
+    loop {
+        let synced_count = (node.replicas.handles().iter())
+            .filter(|handle| handle.watch_status().borrow().is_synced)
+            .count();
+        if synced_count > std::mem::replace(&mut previous_count, synced_count) {
+            dial_verifiers(node);
+        }
+        runtime.sleep(SYNC_POLL_INTERVAL).await;
     }
 }
 

@@ -93,6 +93,26 @@ impl<A: Application> BlockStore<A> {
         }
     }
 
+    /// Like `wait_if_next`, but gives up once the block at `height` is final and this replica has not
+    /// stored it. It may then have to fetch the block itself, possibly from the peer that is asking.
+    pub async fn wait_for_stored_block(&self, height: u64, timeout: Duration) -> bool {
+        let wait_until_lacking = async {
+            let mut states = self.process.master.watch_state();
+            let is_final = (states
+                .wait_for(|state| state.shards[self.id.index()].header.height >= height))
+            .await
+            .is_ok();
+            if !is_final || self.log.has_block_at(height) {
+                std::future::pending().await
+            }
+        };
+        tokio::select! {
+            biased;
+            is_final = self.wait_if_next(height, timeout) => is_final,
+            () = wait_until_lacking => false,
+        }
+    }
+
     /// An upper bound on the size of a block's externals, under any known revision.
     pub fn get_max_external_bytes(&self) -> u64 {
         let master = self.process.master.get_state();

@@ -1,6 +1,6 @@
 //! Choosing the peers to fetch from, and hedged requests to them.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
@@ -110,6 +110,12 @@ impl Peers {
     ) -> Option<NodeId> {
         let is_reachable = |peer| self.network.is_reachable(peer);
         (self.health.lock()).choose_provider(self.runtime.monotonic_ms(), providers, is_reachable)
+    }
+
+    /// Whether `peer` is in another site than this process.
+    pub fn is_remote(&self, peer: NodeId) -> bool {
+        let topology = self.network.get_topology();
+        topology.get_site(peer) != topology.get_site(self.network.local_id())
     }
 
     /// Sends one request. Returns `None` if the peer fails, lacks the data or sends garbage.
@@ -231,7 +237,8 @@ impl Peers {
     }
 
     /// Like [`Self::fetch_and_decode`], for all of `peers` in their order. The next one starts without
-    /// `hedge_delay` after a peer for which `is_awaited` is false.
+    /// `hedge_delay` after a peer for which `is_awaited` is false. A hedge for a peer of the local
+    /// site goes to another site, because the peers of one site often wait for the same data.
     pub async fn fetch_in_order<R, T, F, D>(
         &self,
         mut peers: impl Iterator<Item = NodeId>,
@@ -245,10 +252,11 @@ impl Peers {
         D: Future<Output = Option<T>>,
     {
         let mut in_flight = FuturesUnordered::new();
-        let mut newest_peer = None;
+        let (mut newest_peer, mut next_peers) = (None, VecDeque::new());
+        let has_sites = self.network.get_topology().get_site_names().len() > 1;
         loop {
             while in_flight.len() < MAX_HEDGED_REQUESTS
-                && let Some(peer) = peers.next()
+                && let Some(peer) = next_peers.pop_front().or_else(|| peers.next())
             {
                 in_flight.push(fetch(peer));
                 newest_peer = Some(peer);
@@ -264,10 +272,20 @@ impl Peers {
                     }
                 }
                 Some(Some(None)) => {}
-                None => newest_peer
-                    .take()
-                    .into_iter()
-                    .for_each(|peer| self.suspect_peer(peer)),
+                None => {
+                    let Some(peer) = newest_peer.take() else {
+                        continue;
+                    };
+                    self.suspect_peer(peer);
+                    if has_sites && !self.is_remote(peer) {
+                        next_peers.extend(peers.by_ref());
+                        let is_preferred =
+                            |peer: &NodeId| self.is_remote(*peer) && is_awaited(peer);
+                        if let Some(index) = next_peers.iter().position(is_preferred) {
+                            next_peers.make_contiguous()[..=index].rotate_right(1);
+                        }
+                    }
+                }
             }
         }
     }

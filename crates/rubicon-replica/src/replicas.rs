@@ -6,7 +6,7 @@ use rubicon_engine::Application;
 use rubicon_network::Lane;
 use rubicon_shard::MAX_CURRENT_LAG_BLOCKS;
 use rubicon_store::{Location, Pruner, RecordKey};
-use rubicon_types::{ShardId, ShardSet};
+use rubicon_types::{NodeId, ShardId, ShardSet};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
@@ -141,8 +141,11 @@ impl<A: Application> Replicas<A> {
         archival::track_shard(&shard);
         // A dial takes several round trips, which then overlap with those of the master chain's catch-up.
         let holders = shard.get_holders();
-        for peer in (holders.block_providers.iter().take(2)).chain(holders.providers.iter().take(2))
-        {
+        let is_remote = |peer: &&NodeId| self.process.peers.is_remote(**peer);
+        let providers = (holders.block_providers.iter().take(2))
+            .chain(holders.providers.iter().take(2))
+            .chain(holders.block_providers.iter().find(is_remote));
+        for peer in providers {
             self.process.network.connect(*peer, Lane::Bulk);
         }
         self.process.backlog.record_change(id, false);

@@ -254,7 +254,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
     async fn read_block(&mut self, shard: ShardId, height: u64) -> Result<BlockResponse, Failure> {
         let shard = self.get_shard(shard)?;
         let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
-        if !shard.wait_if_next(height, timeout).await {
+        if !shard.wait_for_stored_block(height, timeout).await {
             return Err(Failure::Pending);
         }
         shard.log.get_final_hash(height).ok_or(Failure::Absent)?;
@@ -284,7 +284,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             self.get_shard(shard)?,
             Duration::from_millis(FINALITY_TIMEOUT_MS),
         );
-        if !store.wait_if_next(*heights.start(), timeout).await {
+        if !store.wait_for_stored_block(*heights.start(), timeout).await {
             return Err(Failure::Absent);
         }
         // The loop ends at any failure, so a requester learns only here that this process is busy.

@@ -328,11 +328,14 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
                 }
             }
             let holders = process.peers.get_holders(header.shard);
-            let providers = holders.providers.iter().copied();
-            if let Some(peer) = process
-                .peers
-                .choose_provider(providers.filter(|peer| !self.busy_peers.contains(peer)))
-            {
+            let providers =
+                (holders.providers.iter().copied()).filter(|peer| !self.busy_peers.contains(peer));
+            let is_remote = |peer: &NodeId| process.peers.is_remote(*peer);
+            let peer = process.peers.choose_provider(providers.clone());
+            // The providers of the local site often wait for the same block.
+            let remote_peer = (peer.filter(|peer| round > 0 && !is_remote(peer)))
+                .and_then(|_| process.peers.choose_provider(providers.filter(is_remote)));
+            for peer in peer.into_iter().chain(remote_peer) {
                 requests.entry(peer).or_default().push(index);
             }
         }

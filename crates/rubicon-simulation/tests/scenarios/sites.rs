@@ -100,3 +100,44 @@ fn verifiers_of_a_returning_site_do_not_wait_for_each_other() {
         (cluster.wait_until("the site has caught up", 2_000, is_caught_up)).await;
     });
 }
+
+#[test]
+fn site_whose_verifiers_all_lack_the_blocks_of_a_shard_fetches_them_from_another() {
+    let parameters = ChainParameters {
+        shard_count: 5,
+        ..create_world_parameters(30)
+    };
+    run_scenario(1, parameters, async |cluster| {
+        // The collator of this shard holds no copy of the source.
+        let destination = cluster.chain.list_shards()[3];
+        warm_up(
+            cluster,
+            create_hot_traffic(cluster, &[SOURCE, destination], 1),
+        )
+        .await;
+        let collator = cluster.get_owner(destination);
+        let (owner, site) = (cluster.get_owner(SOURCE), cluster.chain.get_site(collator));
+        let nodes = cluster.chain.list_site_nodes(site);
+        let verifiers = Vec::from_iter(
+            nodes
+                .iter()
+                .copied()
+                .filter(|node| cluster.chain.get_validator(*node).is_some()),
+        );
+        cluster.set_filter(move |delivery| {
+            let is_lost = delivery.origin == owner && nodes.contains(&delivery.recipient);
+            let is_block = matches!(delivery.channel, Channel::Batch | Channel::Proposal);
+            (!(is_lost && is_block)).then_some(delivery.payload)
+        });
+        let (mut max_lag, end_ms) = (0, cluster.get_elapsed_ms() + 10_000);
+        while cluster.get_elapsed_ms() < end_ms {
+            cluster.sleep_ms(50).await;
+            for node in &verifiers {
+                let status = cluster.get_replica(*node, SOURCE).unwrap().watch_status();
+                max_lag = max_lag.max(cluster.get_height(SOURCE) - status.borrow().final_height);
+            }
+        }
+        assert!(max_lag <= 2, "a verifier lacked {max_lag} final blocks");
+        assert_eq!(cluster.get_event_count("attempt aborted missing_slice"), 0);
+    });
+}
