@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -10,17 +11,20 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use rayon::prelude::*;
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, is_idle};
-use rubicon_deploy::{Deployment, RoleKind};
+use rubicon_deploy::{Deployment, RoleKind, files};
 use rubicon_types::{ApprovedEpochStart, Header, ShardId, encode};
 
 use super::{
     Upgradable, conversion::Conversion, old_chain::OldChain, old_format::OldMasterBlock,
     old_shard::OldShard,
 };
-use crate::sources::list_local_configs;
+use crate::{approval::APPROVALS_DIRECTORY, sources::list_local_configs};
 
 /// The master blocks whose shard blocks are in memory at once: one write interval of an archiver.
 const MASTER_BLOCKS_PER_WRITE: usize = 8;
+
+/// Keeps `min_height` for a repeated `apply`, because the upgrade's progress marker is above every old block.
+const HEIGHT_FILE: &str = "archived_height_before_upgrade.json";
 
 /// The archives that the processes of this machine write. Without an archiver, each indexer has one.
 pub(super) struct LocalArchives<A> {
@@ -31,6 +35,7 @@ pub(super) struct LocalArchives<A> {
     max_height: u64,
     /// Whether `min_height` comes from progress markers. Only then is a missing block above it a loss.
     is_height_exact: bool,
+    height_path: PathBuf,
 }
 
 impl<A: Upgradable> LocalArchives<A> {
@@ -42,23 +47,34 @@ impl<A: Upgradable> LocalArchives<A> {
     ) -> Result<Self> {
         let genesis = Arc::new(deployment.genesis.clone());
         let (mut readers, mut heights) = (Vec::new(), Vec::new());
-        let mut is_height_exact = true;
+        let (height_path, mut is_height_exact) = (
+            deployment
+                .directory
+                .join(APPROVALS_DIRECTORY)
+                .join(HEIGHT_FILE),
+            true,
+        );
         for config in list_configs(deployment)? {
             let archive = Archive::open(&config, genesis.compute_chain_id())?;
             let reader = ArchiveReader::new(application.clone(), archive, genesis.clone());
             reader.verifier().add_epoch_starts(starts)?;
             let progress = (reader.read_progress().await).context("cannot read the archive")?;
-            // After an upgrade, the markers no longer show which old blocks an earlier run lacked.
-            let is_upgraded = reader.verifier().find_upgrade_epoch().is_some();
+            let progress = match reader.verifier().find_upgrade_epoch() {
+                None => Some(progress),
+                Some(_) => files::read_json(&height_path)
+                    .ok()
+                    .map(|height| vec![height]),
+            };
             // Release 0.3.0 pruned without an archive.
-            let had_archive = genesis.config.epoch > 0 || !starts.is_empty();
-            is_height_exact &= had_archive && !is_upgraded;
-            heights.extend(if is_upgraded { vec![0] } else { progress });
+            is_height_exact &=
+                progress.is_some() && (genesis.config.epoch > 0 || !starts.is_empty());
+            heights.extend(progress.unwrap_or(vec![0]));
             readers.push(reader);
         }
         Ok(Self {
             is_height_exact: is_height_exact && !readers.is_empty(),
             readers,
+            height_path,
             min_height: heights.iter().copied().min().unwrap_or(0),
             max_height: heights.iter().copied().max().unwrap_or(0),
         })
@@ -131,6 +147,9 @@ impl<A: Upgradable> LocalArchives<A> {
         conversion: &Conversion<A>,
         starts: &[ApprovedEpochStart],
     ) -> Result<()> {
+        if self.is_height_exact {
+            files::write_json(&self.height_path, &self.min_height)?;
+        }
         for reader in &self.readers {
             reader.verifier().add_epoch_starts(starts)?;
             for (shard, blocks) in conversion.iter_shard_blocks() {

@@ -42,12 +42,13 @@ fn upgraded_chain_recovers_with_a_block_that_every_disk_held_only_as_notarized()
 }
 
 /// Release 0.6.0 made the plan from its fixture, with `recover propose` and `recover approve`.
+/// Two validators have lost their disks, and the logs of the others precede the recovery.
 #[test]
 fn approved_recovery_plan_of_0_6_0_is_applied_and_upgraded() {
     let fixture = Fixture::unpack("0.6.0");
     let directory = fixture.directory().join("chain");
     let script = format!(
-        "tar -xf {}/recovery-plan-0.6.0.tar.xz; rm -r nodes/*collator*/data nodes/*verifier*/data",
+        "tar -xf {}/recovery-plan-0.6.0.tar.xz; rm -r nodes/*collator*/data nodes/verifier-[12]-0/data",
         super::FIXTURE_DIRECTORY
     );
     let mut command = std::process::Command::new("sh");

@@ -349,6 +349,66 @@ fn new_stores_keep_the_clock_and_its_confirmation() {
     assert!(directory.join("confirm_clock").exists());
 }
 
+#[test]
+fn validator_of_0_3_0_that_may_have_lost_a_vote_does_not_approve() {
+    for (finalize_floor, is_refused) in [(0u64, false), (1_000, true)] {
+        let fixture = Fixture::unpack("0.3.0");
+        let deployment = open_deployment(&fixture);
+        let directory = get_data_directory(&deployment, 1);
+        let old_files = hash_files(&directory);
+        // A voting status: the unconfirmed view, and the floors for notarize, finalize and nullify votes.
+        let key = RecordKey {
+            kind: 5,
+            shard: 255,
+            height: 0,
+            hash: Hash::ZERO,
+        };
+        let payload = encode(&(1u8, None::<u64>, 0u64, finalize_floor, 0u64));
+        append_old_record(
+            &directory,
+            deployment.genesis.compute_chain_id(),
+            key,
+            payload,
+        );
+        // That release wrote no markers.
+        let mut added_paths = hash_files(&directory);
+        added_paths.retain(|path, _| !old_files.contains_key(path));
+        added_paths
+            .keys()
+            .for_each(|path| fs::remove_file(path).unwrap());
+        run_command(&deployment.directory, "upgrade propose --plan plan");
+        let error = run_operator_step(&deployment, 1, "approve --plan plan");
+        match is_refused {
+            true => assert_error(error, "is empty, restored or damaged"),
+            false => assert_eq!(error, None),
+        }
+    }
+}
+
+#[test]
+fn apply_reports_missing_history_until_a_source_has_it() {
+    let fixture = Fixture::unpack("0.6.0");
+    let directory = fixture.directory().join("chain");
+    for step in ["propose", "approve", "commit"] {
+        run_command(&directory, &format!("upgrade {step} --plan plan"));
+    }
+    // The plan has no block that the archive had.
+    fs::remove_dir_all(directory.join("archive")).unwrap();
+    for name in rubicon_deploy::files::list_directory(&directory.join("nodes")).unwrap() {
+        let path = directory.join("nodes").join(&name).join("data");
+        if path.exists() {
+            fs::rename(path, fixture.directory().join(name)).unwrap();
+        }
+    }
+    for (flags, is_reported) in [("", true), ("", true), ("--source ../verifier-0-0", false)] {
+        let arguments = format!("upgrade apply --plan plan {flags}");
+        let output = create_command(&directory, &arguments).output().unwrap();
+        let error = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.success(), "{error}");
+        assert_eq!(error.contains("MISSING HISTORY"), is_reported, "{error}");
+    }
+}
+
 /// Expected failures for the README's known issues.
 mod known_issues {
     use super::*;
