@@ -20,7 +20,6 @@ MAX_SEQUENCE_AGE_S = 30
 MAX_CACHED_SEQUENCES = 100_000
 MAX_CONCURRENT_READS = 64
 READ_TIMEOUT_S = 10
-MIN_PROTOCOL_VERSION = 4
 
 
 class ChainState:
@@ -69,8 +68,6 @@ class ChainState:
         time_ms = await asyncio.to_thread(self._client.get_time_ms)
         # Until a restarted gateway can answer that, it has only the rules of the genesis.
         chain = await asyncio.to_thread(self._client.get_chain)
-        if (version := chain["protocol_version"]) < MIN_PROTOCOL_VERSION:
-            raise ValueError(f"protocol_version is {version}; a payer needs {MIN_PROTOCOL_VERSION}")
         self.fee, self._chain_time_ms = int(chain["fee"]), time_ms
         self._rules_time = time.monotonic()
 

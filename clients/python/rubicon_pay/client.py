@@ -38,11 +38,8 @@ PREDECESSOR_TIMEOUT_S = 5
 MAX_OPEN_CONNECTIONS = 512
 # How long `send_payments` uses one read of the sender's state.
 MAX_BATCH_STATE_AGE_S = 5
+PAYMENT_LIFETIME_MS = 40_000
 PREPARED_LIFETIME_S = 3600
-# Far more than one client can prepare while the chain reports one time.
-MAX_PREPARED_EXPIRIES = 4096
-# The test version of release 0.5.0, which has the rules of version 3.
-V3_TEST_VERSION = 1_000_000
 NO_RESPONSE_MESSAGE = "no response has arrived"
 
 
@@ -158,9 +155,9 @@ class _SequenceAllocator:
     ) -> tuple[Payment, _SendOrder]:
         """Return the next payment, or raise ApiError at the monotonic time `deadline`.
 
-        It shares any read that started after `max_age_s` ago. An empty `reference` becomes a random
-        one, so that equal payments have different ids.
+        It shares any read that started after `max_age_s` ago. An empty `reference` becomes random.
         """
+        base_action = normalize_action(action)
         request_time = time.monotonic() - max_age_s
         timeout_error = ApiError("the sender's state was not read in time, so nothing was signed")
         if not self._lock.acquire(timeout=max(deadline - time.monotonic(), 0)):
@@ -171,14 +168,9 @@ class _SequenceAllocator:
             if time.monotonic() >= deadline:
                 raise timeout_error
             state = self._state
-            version = state.get("protocol_version", 2)
-            has_version_3, has_version_4 = version >= 3, version >= 4 and version != V3_TEST_VERSION
-            is_exhausted = has_version_4 and state["next_sequence"] == 2**64 - 1
-            named_sequence = None
-            if has_version_3 and normalize_action(action).has_named_counter:
-                named_sequence = normalize_action(action).get_named_sequence(state)
-            if uses_key_sequence := is_exhausted or named_sequence is not None:
-                sequence = state["next_key_sequence"] if named_sequence is None else named_sequence
+            is_exhausted = state["next_sequence"] == 2**64 - 1
+            if uses_key_sequence := is_exhausted or base_action.has_named_counter:
+                sequence = base_action.get_named_sequence(state)
                 allow_gaps, order = False, _SendOrder()
             else:
                 sequence = max(self._next_sequence, state["next_sequence"])
@@ -188,22 +180,17 @@ class _SequenceAllocator:
         finally:
             self._lock.release()
         reference = reference or secrets.token_hex(8)
-        if has_version_3 and max_fee is None:
-            max_fee = compute_default_max_fee(
-                normalize_action(action).count_fees(), int(state["fee"])
-            )
-        nonce = secrets.randbits(64) if has_version_4 else None
-        # Before version 4, only this random part separates equal payments of two processes.
-        expires_at_ms = state["time_ms"] + 30_000 + secrets.randbelow(20_000)
+        if max_fee is None:
+            max_fee = compute_default_max_fee(base_action.count_fees(), int(state["fee"]))
         payment = Payment(
             action,
             sequence,
-            expires_at_ms,
+            state["time_ms"] + PAYMENT_LIFETIME_MS,
             reference,
             allow_gaps,
             max_fee,
             uses_key_sequence,
-            nonce,
+            secrets.randbits(64),
         )
         return payment, order
 
@@ -333,7 +320,6 @@ class Client:
         # An account has an allocator only while it has payments in progress.
         self._allocators = weakref.WeakValueDictionary[str, _SequenceAllocator]()
         self._allocators_lock = threading.Lock()
-        self._prepared_expiries: deque[tuple[str, int]] = deque(maxlen=MAX_PREPARED_EXPIRIES)
         self.chain_id: str = self.get_chain()["chain_id"]
         if chain_id not in (None, self.chain_id):
             raise ApiError(f"the gateway's chain_id is {self.chain_id}; expected {chain_id}")
@@ -515,22 +501,13 @@ class Client:
         reference: str = "",
         lifetime_s: int = PREPARED_LIFETIME_S,
     ) -> JsonObject:
-        """Return a body with the next sequence number, which `signers` have yet to sign.
-
-        The default reference is random, so that two equal actions are two payments.
-        """
+        """Return a body with the next sequence number, which `signers` have yet to sign."""
         normalize_action(action).validate()
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         state = self._fetch_sender_state(account, deadline)
         allocator = _SequenceAllocator(lambda _: state)
         payment, _ = allocator.allocate_payment(action, reference, None, deadline)
-        expires_at_ms = state["time_ms"] + 1000 * lifetime_s
-        # Before version 4, equal actions with one reference differ only in their expiry.
-        with self._allocators_lock:
-            while (account, expires_at_ms) in self._prepared_expiries:
-                expires_at_ms -= 1
-            self._prepared_expiries.append((account, expires_at_ms))
-        payment = replace(payment, expires_at_ms=expires_at_ms)
+        payment = replace(payment, expires_at_ms=state["time_ms"] + 1000 * lifetime_s)
         return payment.prepare(self.chain_id, account, signers)
 
     def _get_allocator(self, account: str) -> _SequenceAllocator:

@@ -68,11 +68,11 @@ class Payment:
     reference: str = ""
     allow_gaps: bool = False
     max_fee: int | None = None
-    """The highest total fee at which the payment may execute. It needs protocol version 3."""
+    """The highest total fee at which the payment may execute."""
     uses_key_sequence: bool = False
-    """Whether `sequence` is the account's `next_key_sequence`, as for SetKeys from version 3."""
+    """Whether `sequence` is the account's `next_key_sequence`, as for SetKeys."""
     nonce: int | None = None
-    """From version 4: a random number that keeps equal payments of different callers distinct."""
+    """A random number that keeps equal payments of different callers distinct."""
 
     @classmethod
     def from_body(cls, body: JsonObject) -> Self:

@@ -231,7 +231,6 @@ def test_equal_prepared_actions_have_different_ids(gateway: MockGateway, referen
 
 
 def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
-    gateway.answer_read = lambda: (200, STATE | {"protocol_version": 4})
     first, second = (
         gateway.create_client().prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)], "rent")
         for _ in range(2)
@@ -242,7 +241,7 @@ def test_two_clients_prepare_different_payments(gateway: MockGateway) -> None:
 
 def test_account_without_sequence_numbers_pays_with_its_key_sequence(gateway: MockGateway) -> None:
     counters = {"next_sequence": 2**64 - 1, "next_key_sequence": 3}
-    gateway.answer_read = lambda: (200, STATE | counters | {"protocol_version": 4})
+    gateway.answer_read = lambda: (200, STATE | counters)
     body = gateway.create_client().prepare_action(ADDRESS, [ADDRESS], [(ADDRESS, 5)])
     payment = rubicon_pay.Payment.from_body(body)
     assert (payment.sequence, payment.uses_key_sequence, payment.allow_gaps) == (3, True, False)
@@ -253,7 +252,7 @@ def test_fee_is_read_after_a_restarted_gateway_has_a_state(gateway: MockGateway)
         if gateway.read_paths[-1] != "/v1/chain":
             return 200, {"next_sequence": 0, "time_ms": 1000}
         has_state = set(gateway.read_paths) != {"/v1/chain"}
-        return 200, STATE | {"protocol_version": 4, "fee": "10" if has_state else "1"}
+        return 200, STATE | {"fee": "10" if has_state else "1"}
 
     gateway.answer_read = answer_read
     client = gateway.create_client()

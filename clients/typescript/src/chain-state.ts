@@ -20,7 +20,6 @@ const MAX_SEQUENCE_AGE_MS = 30_000;
 const MAX_CACHED_SEQUENCES = 100_000;
 const MAX_CONCURRENT_READS = 64;
 const READ_TIMEOUT_MS = 10_000;
-const MIN_PROTOCOL_VERSION = 4;
 
 /** Every `fetch` method throws an ApiError if it gets no answer. */
 export class ChainState {
@@ -69,14 +68,9 @@ export class ChainState {
   async #readRules(): Promise<void> {
     const { time_ms } = await this.client.getChainStatus();
     // Until a restarted gateway can answer that, it has only the rules of the genesis.
-    const { fee, protocol_version } = await this.client.getChain();
+    const { fee } = await this.client.getChain();
     if (typeof time_ms !== "number" || typeof fee !== "string") {
       throw new ApiError(`${this.client.url} answered time_ms ${time_ms} and fee ${fee}`);
-    }
-    if (protocol_version < MIN_PROTOCOL_VERSION) {
-      throw new Error(
-        `protocol_version is ${protocol_version}; a payer needs ${MIN_PROTOCOL_VERSION}`,
-      );
     }
     [this.fee, this.#chainTimeMs, this.#rulesTime] = [BigInt(fee), time_ms, performance.now()];
   }
