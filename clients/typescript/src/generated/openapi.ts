@@ -419,7 +419,7 @@ export interface components {
             outcome_window_ms: number;
             /**
              * Format: int32
-             * @description `max_fee` and `uses_key_sequence` need version 3, and `nonce` needs version 4.
+             * @description The version of the rules in force.
              */
             protocol_version: number;
             /** Format: int32 */
