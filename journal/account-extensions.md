@@ -22,6 +22,8 @@ A plain account and its changes keep their bytes, so the opening states and chai
 An application can no longer choose its encoding: a checkpoint or a leaf must be readable without it. The escrow example's commit records gain from that. Its
 bound per message fell from the whole account, 3,604 bytes, to 82. The first byte of an account with extensions is one that no old account had, so neither can be misread as the other.
 
+Callgrind counts 20,069,000 instructions for `build_benchmark`'s typical block before this interface, and 20,064,000 with it and the counters.
+
 ## Counters
 
 A key change already had its own counter, behind tests of one flag in six places. They are now exhaustive matches on `Counter`.
@@ -31,8 +33,9 @@ A key change already had its own counter, behind tests of one flag in six places
 | A new flag and field | Two encodings of the key counter, and a new field in every signer's content |
 | The existing flag, and the action's own fields | Chosen. A capture signs its hold's id anyway, and a plain payment still tests one bit |
 
-A deleted counter needs no tombstone if ids are assigned in order: an id below the account's next one, without a record, reports 2^64 - 1.
-No payment has that number, so such a proof never shows an expiry.
+If ids are assigned in order, an id below the account's next one, without a record, can report 2^64 - 1. No payment has that number, so a deleted
+counter never gives a false proof of expiry. The first guess was that this made tombstones unnecessary. A second reader found that a payment which waited under
+that counter would then get no final result at all, so an ended counter keeps its number until such payments have expired and been proved.
 
 Listing the uses found one bug. After an unsecured payment, admission looked up the new balance under the counter's address, which is
 no account for a named counter. It got 0, and refused the waiting successors.
