@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use rubicon_archive::protocol::ArchiveProgress;
-use rubicon_types::{NodeId, ShardId};
+use rubicon_types::{NodeId, ShardId, ShardSet};
 
 #[derive(Default)]
 pub(super) struct Acknowledgements {
@@ -29,10 +29,14 @@ impl Acknowledgements {
 
     /// Once the disk `is_filling`, one copy suffices until the others have caught up with it. They
     /// refill from that copy. Waiting for them would stop payments during the loss of one site.
-    pub fn update_policy(&mut self, copies: &[Vec<NodeId>], is_filling: bool) {
-        let heights = Vec::from_iter(self.list_copies(copies, None).map(get_height));
-        let (lowest, highest) = (heights.iter().min(), heights.iter().max());
-        let (lowest, highest) = (*lowest.unwrap_or(&0), *highest.unwrap_or(&0));
+    pub fn update_policy(&mut self, copies: &[Vec<NodeId>], shards: ShardSet, is_filling: bool) {
+        // The shards share one log, so the one that is furthest behind decides under either policy.
+        let (mut lowest, mut highest) = (u64::MAX, u64::MAX);
+        for shard in shards.iter().map(Some).chain([None]) {
+            let heights = || self.list_copies(copies, shard).map(get_height);
+            lowest = lowest.min(heights().min().unwrap_or(0));
+            highest = highest.min(heights().max().unwrap_or(0));
+        }
         let uses_one_copy = match self.leading_height {
             Some(leading_height) => lowest < leading_height,
             None => is_filling && lowest < highest,
@@ -86,4 +90,34 @@ impl Acknowledgements {
 
 fn get_height(progress: Option<&ArchiveProgress>) -> u64 {
     progress.map_or(0, |progress| progress.master_height)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_copy_suffices_while_one_archiver_of_the_other_is_down() {
+        // Each copy has one archiver per shard.
+        let copies = [[0, 1], [2, 3]].map(|nodes| nodes.map(NodeId).to_vec());
+        let mut acknowledgements = Acknowledgements::default();
+        for (master_heights, is_filling, expected_height) in [
+            ([50, 50, 50, 10], false, 10),
+            ([60, 60, 60, 10], true, 60),
+            ([70, 70, 70, 10], false, 70),
+            ([80, 80, 80, 75], false, 75),
+        ] {
+            for (node, master_height) in (0..).zip(master_heights) {
+                let progress = ArchiveProgress {
+                    master_height,
+                    shards: [(ShardId(node % 2), Default::default())].into(),
+                    ..ArchiveProgress::default()
+                };
+                acknowledgements.insert(&copies, NodeId(node.into()), progress);
+            }
+            acknowledgements.update_policy(&copies, ShardSet::all(2), is_filling);
+            let progress = acknowledgements.find_progress(&copies, Some(ShardId(1)));
+            assert_eq!(get_height(progress), expected_height, "{master_heights:?}");
+        }
+    }
 }

@@ -319,7 +319,8 @@ impl<A: Application> HistoryKeeper<A> {
             free_bytes,
         };
         let copies = self.process.network.get_topology().list_archive_copies();
-        (self.acknowledgements).update_policy(&copies, usage.is_filling());
+        let shards = self.shards.keys().copied().collect();
+        (self.acknowledgements).update_policy(&copies, shards, usage.is_filling());
         let has_quorum = |shard: &Arc<BlockStore<A>>| {
             let complete_peers = self
                 .list_verifiers(shard, StorageState::Complete)
