@@ -27,3 +27,26 @@ The early signatures are *drafts*: the next transaction checks each against the 
 libsodium signs in 28 µs, and OpenSSL in 45. The signature is now 37% of the event loop's time, garbage collection about 15%, and nothing else over 7%.
 The store's thread takes 29 µs. A new recipient's checksum comes from tables, in about 6 µs. Its curve check is GMP's Jacobi symbol, about 4 µs; a libsodium addition took 20.
 A native extension could sign a batch on other cores, at the price of a wheel for each platform.
+
+**TypeScript** has the same modules and store, and a test runs both SDKs on one store. Its SQLite connection is in a worker thread, which gets each batch as one JSON string.
+
+| Job | Choice | Alternatives |
+|---|---|---|
+| Signing | `sodium-native` 5.0, 27 µs | `node:crypto` 54 µs; libsodium in WebAssembly 67 µs. `sodium-native` 5.3.0 crashed Node.js 20 on import, so the range stops at 5.0 |
+| BLAKE3 | `hash-wasm`, 2 µs | `@noble/hashes` 6 µs |
+| SQLite | `libsql`, whose binaries are ordinary npm packages | `node:sqlite` needs Node.js 22; `better-sqlite3` needs an install script |
+
+The test behind nginx found that grpc-js's `createSsl` prefers `GRPC_DEFAULT_SSL_ROOTS_FILE_PATH`, so reads worked while payments timed out. Both now use Node's roots.
+
+**Against the target of 10,000/s.** Alternating runs of 200,000 payments; `docs/idempotency.md` has other inputs.
+
+| Load average of 32 cores | Python | TypeScript |
+|---|---|---|
+| 110 to 125 | 6,773 and 7,002 | 7,951 and 9,769 |
+| 74 to 93 | 8,753 and 9,605 | 10,481 and 11,198 |
+| 55 to 65 | 9,620 and 10,185 | 10,317 and 12,958 |
+
+Python's event loop takes about 80 µs per payment here, so its limit is about 12,000/s, and one run in six met the target. The limit of one thread that only signs is 36,000/s.
+A wrong guess: I expected two processes on one account to supersede most of each other's payments. Their CPU per payment rose little, and together they paid about as fast as one process with one sender (6,300 and 7,300/s).
+
+**Tests.** With the resend of a stored payment replaced by a new signature, the kill and shared-store tests fail in both SDKs. So do the tests of capacity, conflicts and fee changes without their rules.
