@@ -9,8 +9,8 @@ use rubicon_types::{
 
 use crate::{
     BlockHashes, Certificate, CertifiedHeader, MAX_HEADERS_PER_SHARD, MasterBlock, MasterState,
-    Readiness, ReadinessEffect, ShardEntry, SignerSet, SyncStatement, TIMING, TickVote,
-    TickVoteBundle,
+    Readiness, ReadinessEffect, STALE_MASTER_REF_MS, ShardEntry, SignerSet, SyncStatement, TIMING,
+    TickVote, TickVoteBundle,
     state::check_extension,
     statement_pool::StatementPool,
     tick_vote_pool::{MAX_RECENT_BLOCKS, TickVotePool},
@@ -175,7 +175,7 @@ impl Mempool {
     }
 
     /// Whether `readiness` is newer than its collator's held statement, and so is worth verifying.
-    /// No certificate counts as new twice.
+    /// A certificate counts as new at most once per final block.
     pub fn needs_readiness(&self, readiness: &Readiness) -> bool {
         let get_rank = |entry: &Readiness| match entry.certificate {
             Some(_) => (entry.term, entry.height, true, 0),
@@ -226,6 +226,13 @@ impl Mempool {
                 |header: &Header| can_become_final(header, entry.header.height, entry.header_hash);
             (shard.certificates).retain(|_, pending| is_live(&pending.certified.header));
             (shard.supported).retain(|_, pending| is_live(&pending.certified.header));
+            // Its standby must be able to repeat a current certificate with newer inbound data.
+            shard.readiness.retain(|_, held| {
+                held.certificate.is_none()
+                    || (held.term, held.height) != (entry.term, entry.header.height)
+                    || !(final_state.clock)
+                        .is_older_than(held.complete_master_height, STALE_MASTER_REF_MS)
+            });
             for headers in shard.headers.values_mut() {
                 headers.retain(|(_, header)| is_live(header));
             }

@@ -60,7 +60,7 @@ pub fn create_child(parent: &Header, chain_time_ms: u64, master_ref: u64) -> Hea
 }
 
 /// The transition and the mempool verify no signatures, so this serves for any certificate.
-const PLACEHOLDER_CERTIFICATE: Certificate = Certificate::Ed25519 {
+pub const PLACEHOLDER_CERTIFICATE: Certificate = Certificate::Ed25519 {
     signers: SignerSet(Vec::new()),
     signatures: Vec::new(),
 };

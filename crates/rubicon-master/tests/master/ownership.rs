@@ -2,7 +2,7 @@ use proptest::prelude::*;
 use rubicon_master::Readiness;
 use rubicon_types::{Header, TICK_MS, VoteScheme};
 
-use crate::fixture::{Chain, create_child, create_genesis};
+use crate::fixture::{Chain, PLACEHOLDER_CERTIFICATE, create_child, create_genesis};
 
 /// Counts the ticks until shard 0 finalizes a block, while only collators in `alive` produce it.
 fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
@@ -116,6 +116,21 @@ fn verifiers_votes_replace_an_owner_in_the_first_master_block_after_a_stall() {
         chain.run_until(chain.now_ms + 10);
         assert_eq!((chain.blocks.len(), chain.get_ownership()), (1, (1, 1)));
         assert_eq!(chain.state.shards[1].term, 0);
+    }
+}
+
+#[test]
+fn statement_with_stale_inbound_data_does_not_use_up_the_verifiers_votes() {
+    let mut chain = Chain::start(2);
+    chain.mempool.insert_readiness(Readiness {
+        complete_master_height: 1,
+        certificate: Some(PLACEHOLDER_CERTIFICATE),
+        ..chain.sign_readiness(1)
+    });
+    for expected_owner in [0, 1] {
+        chain.run_ticks(1, |_, header| header.shard.0 != 0);
+        assert_eq!(chain.get_ownership().0, expected_owner);
+        chain.submit_readiness(1);
     }
 }
 
