@@ -26,6 +26,9 @@ The cap is meant for a single stall, so it no longer applies once all recent syn
 
 When a partition moves between sites, the master chain stalls first, and the lost owners' shards move afterwards. A stall counts as only 300 ms of live time, and one of 3 s grants every owner 2.4 s more.
 Together that left a shard without a block for 5.6 s. A quorum's failover votes come from the verifiers' own probes, so with them the deadline now counts the stall in full, and the first master block moves the shard.
+A validator also kept only the first statement with those votes. If a returning standby had named stale inbound data in it, no later one counted; such a statement is now dropped.
+
+A view that a needed validator has nullified still runs to its timeout, which cost 450 ms after a restart. Ending it at once was not built: with a bare quorum, one Byzantine validator could then end terms at the speed of the network.
 
 ## The length of a term
 

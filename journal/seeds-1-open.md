@@ -8,4 +8,5 @@ No block or answer is wrong.
 
 **Cause.** The waits add up. Why the second running leader lost its term is not known. No fix was tried.
 
-**Test.** None. The seed passes since site collectors changed the messages, which proves no fix.
+**Test.** None fails. The seed passes since site collectors changed the messages, which proves no fix. `bare_quorum_starts_the_master_chain_within_five_seconds` scripts the trigger for every pair of paused validators.
+With [anchored timeouts](anchored-timeouts.md) the master chain starts within 2.7 s in each, and the paused collator's shard 4.5 s later. That script has not run against 0.6.0.

@@ -33,9 +33,25 @@ that has named collectors does, and it names none while no quorum is reachable. 
 
 `finality_times` with 20 validators and 10 shards. The payment latencies are derived from the blocks' times, for evenly spread payments. Times are in ms.
 
-| World, healthy | Tick to final, p50 / p99 | Payment p99 |
-|---|---|---|
-| 0.6.0 | 659 / 827 | 2,568 |
-| Site collectors | 480 / 545 | 2,230 |
+Cells are tick to final p50 / p99, and payment p99. Each is one run of one seed; a lost site is paused, and its rows give the range over the five sites.
 
-Payment p99 stays a tick too high, because finality plus the loading of slices still exceeds the tick for distant owners.
+| Run | 0.6.0 | Site collectors alone | Also [anchored timeouts](anchored-timeouts.md), [an early `master_ref`](early-master-ref.md) and relays by site |
+|---|---|---|---|
+| World | 659 / 827; 2,568 | 480 / 545; 2,230 | 476 / 542; **1,699** |
+| Continent | 186 / 233; 1,399 | Not run at this size | 138 / 160; 1,343 |
+| One site | 29 / 32; 1,230 | 29 / 31; 1,229, with 10 validators | 30 / 32; 1,230 |
+
+| Payment p99 | World: 0.6.0 | World: all changes | Continent: 0.6.0 | Continent: all changes |
+|---|---|---|---|---|
+| The first 13 s without a site | 2,399 to 6,707 | 2,375 to 3,269 | 1,425 to 2,232 | 1,345 to 1,369 |
+| The next 120 s (world) or 60 s | 3,026 to 4,533 | 1,712 to 1,846 | 1,394 to 1,439 | 1,345 to 1,370 |
+| The 25 s after its return | 2,347 to 2,574 | 1,670 to 1,718 | 1,377 to 1,395 | 1,336 to 1,343 |
+| The longest gap | 6,743 | 2,161 | 2,428 | 1,532 |
+
+Collectors alone leave the world's p99 a tick too high, because finality plus the loading of slices still exceeds the tick for distant owners. Without Virginia and with 10 validators they gave 588 / 669; 2,429.
+The suspected leader's timeout and the keepalive were not measured apart from them. A simulated site of 20 validators took 42.4 s of CPU time before and 40.7 s after, on a shared machine, so the keepalive's cost is below that noise.
+
+## What is left
+
+These blocks are nearly empty. Without Virginia, a leader in Tokyo or São Paulo needs five hops of 130 ms, and real blocks add their execution to that. Such a leader is too close to the median to resign.
+Preferring central leaders needs signed reports of lateness, and beside a lost fifth it may exclude only 13% more of the validators.
