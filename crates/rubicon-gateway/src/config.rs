@@ -48,7 +48,7 @@ impl Default for GatewayConfig {
     fn default() -> Self {
         Self {
             max_connections: 20_000,
-            max_buffered_mib: 640,
+            max_buffered_mib: 768,
             max_requests_per_s: const { NonZeroU32::new(50_000).unwrap() },
             max_concurrent_requests: 100_000,
             max_submit_streams: 128,

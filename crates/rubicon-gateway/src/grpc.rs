@@ -20,6 +20,7 @@ use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, service::R
 use crate::Gateway;
 
 pub(crate) const SUBMIT_PAYMENT_PATH: &str = "/rubicon.v1.Rubicon/SubmitPayment";
+pub(crate) const GET_ACCOUNT_PATH: &str = "/rubicon.v1.Rubicon/GetAccount";
 
 type Reply<T> = Result<Response<T>, Status>;
 

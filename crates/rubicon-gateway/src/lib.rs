@@ -57,6 +57,7 @@ struct GatewayState {
     limits: Limits,
     activity: Activity,
     fork_file: ForkFile,
+    payment_count: metrics::Counter,
     unexecuted: UnexecutedStripes,
 }
 
@@ -77,6 +78,7 @@ impl Gateway {
             })?,
             limits: Limits::new(&config),
             fork_file,
+            payment_count: metrics::counter!("rubicon_gateway_payments_total"),
             activity: Activity::new(&client),
             unexecuted: UnexecutedStripes::default(),
             client,
@@ -125,7 +127,7 @@ impl Gateway {
         wait_level: WaitLevel,
     ) -> PaymentResult {
         let (client, caller) = (&self.0.client, Caller::current());
-        metrics::counter!("rubicon_gateway_payments_total").increment(1);
+        self.0.payment_count.increment(1);
         let options = SubmitOptions {
             wait_level,
             resends: Resends::WhileExpiring,
@@ -146,9 +148,13 @@ impl Gateway {
                 .record_result(payment.id(), &result);
             return result;
         }
-        let locator = PaymentLocator::from_payment(payment);
         // Boxed, so that each waiting request stays small.
-        let status = Box::pin(client.get_status(&locator));
+        Box::pin(self.fetch_late_status(payment)).await
+    }
+
+    async fn fetch_late_status(&self, payment: &SignedPayment) -> PaymentResult {
+        let (client, locator) = (&self.0.client, PaymentLocator::from_payment(payment));
+        let status = client.get_status(&locator);
         let status = tokio::time::timeout(STATUS_AFTER_TIMEOUT, status).await;
         client.complete_result(
             payment,

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use rubicon_client::proto::ExportBlocksRequest;
-use rubicon_listener::{Caller, Limit, Permit};
+use rubicon_listener::{Caller, Limit, Permit, SMALL_REQUEST_BYTES};
 use tonic::Status;
 
 use crate::GatewayConfig;
@@ -14,7 +14,8 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) struct Limits {
     rate_limiter: DefaultKeyedRateLimiter<u32>,
     max_requests_per_s: u32,
-    requests: Limit,
+    /// `None` if the byte budget is always reached first.
+    requests: Option<Limit>,
     exports: Limit,
     pub submit_streams: Limit,
     pub subscriptions: Limit,
@@ -23,19 +24,26 @@ pub(crate) struct Limits {
 impl Limits {
     pub fn new(config: &GatewayConfig) -> Self {
         let create_limit = |name, max_count: u32| Limit::new(name, max_count as usize);
+        let max_request_count =
+            (u64::from(config.max_buffered_mib) << 20) / SMALL_REQUEST_BYTES as u64;
         Self {
             rate_limiter: RateLimiter::keyed(Quota::per_second(config.max_requests_per_s)),
             max_requests_per_s: config.max_requests_per_s.get(),
-            requests: create_limit("max_concurrent_requests", config.max_concurrent_requests),
+            requests: (u64::from(config.max_concurrent_requests) < max_request_count)
+                .then(|| create_limit("max_concurrent_requests", config.max_concurrent_requests)),
             exports: create_limit("max_exports", config.max_exports),
             submit_streams: create_limit("max_submit_streams", config.max_submit_streams),
             subscriptions: create_limit("max_subscriptions", config.max_subscriptions),
         }
     }
 
-    pub fn admit_request(&self) -> Result<Permit, Status> {
+    pub fn admit_request(&self) -> Result<Option<Permit>, Status> {
         match self.rate_limiter.check_key(&Caller::current().client_id()) {
-            Ok(()) => self.requests.acquire_permit(),
+            Ok(()) => self
+                .requests
+                .as_ref()
+                .map(Limit::acquire_permit)
+                .transpose(),
             Err(_) => Err(rubicon_listener::report_refusal(
                 "max_requests_per_s",
                 self.max_requests_per_s as usize,

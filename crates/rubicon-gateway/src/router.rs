@@ -59,16 +59,22 @@ impl Services {
         }
     }
 
-    /// A single payment skips the routers and their layers, whose futures it would keep while it waits.
+    /// A wallet's payments and balance reads skip the routers, each of whose layers boxes a future.
     fn route_request(
         &self,
         request: Request,
         is_grpc: bool,
     ) -> BoxFuture<'static, Result<Response, Infallible>> {
-        let is_plain_post =
-            request.method() == Method::POST && !request.headers().contains_key(ORIGIN);
+        let needs_cors = request.headers().contains_key(ORIGIN);
+        let is_plain_post = request.method() == Method::POST && !needs_cors;
+        if !is_grpc
+            && !needs_cors
+            && let Some(response) = http::handle_account_read(&self.gateway, &request)
+        {
+            return response.map(Ok).boxed();
+        }
         match (is_grpc, request.uri().path()) {
-            (true, grpc::SUBMIT_PAYMENT_PATH) => {
+            (true, grpc::SUBMIT_PAYMENT_PATH | grpc::GET_ACCOUNT_PATH) => {
                 let mut service = grpc::create_service(self.gateway.clone());
                 let response = tower::Service::call(&mut service, request);
                 response

@@ -61,7 +61,8 @@ pub struct PortConfig {
     pub peers: Option<Peers>,
     /// The proxies whose clients each get their own share of the limits.
     pub trusted_proxies: TrustedProxies,
-    /// The paths whose handlers keep so little state that a request is charged a quarter of the usual.
+    /// The paths whose handlers keep so little state that a request is charged a third of the usual,
+    /// and do so little work that it can run in its connection's task.
     pub small_paths: &'static [&'static str],
 }
 

@@ -15,7 +15,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use crate::{Permit, PortConfig, acceptor::Port, proxies::get_stream_token, shares::Priority};
+use crate::{Permit, PortConfig, acceptor::Port, shares::Priority, streams::get_stream_token};
 
 tokio::task_local! {
     static CURRENT: Caller;

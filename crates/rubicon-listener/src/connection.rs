@@ -2,9 +2,11 @@
 
 use std::{
     convert::Infallible,
+    error::Error,
     io,
     pin::pin,
     sync::{Arc, OnceLock},
+    task::Poll,
     time::Duration,
 };
 
@@ -41,10 +43,10 @@ use crate::{
     Caller, Permit,
     caller::Connection,
     large_answer::LargeAnswer,
-    proxies::StreamExecutor,
     request_body::{BodyOutcome, Framing, RequestBody},
     response_body::ResponseBody,
     shares::Priority,
+    streams::StreamExecutor,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -61,8 +63,8 @@ const PROXY_WINDOW_BYTES: u32 = 1 << 30;
 const MAX_READ_BUFFER_BYTES: u32 = 32 << 10;
 /// The charge for a request's task, headers and initial buffers.
 const REQUEST_BYTES: usize = 24 << 10;
-/// The same for a request to one of [`PortConfig::small_paths`](crate::PortConfig::small_paths).
-const SMALL_REQUEST_BYTES: usize = 6 << 10;
+/// The charge for a request to one of [`PortConfig::small_paths`](crate::PortConfig::small_paths).
+pub const SMALL_REQUEST_BYTES: usize = 8 << 10;
 /// A status message travels in a header. One above the client's limit would end the whole connection.
 const MAX_STATUS_MESSAGE_BYTES: usize = 1024;
 const RETRY_AFTER_S: u32 = 1;
@@ -129,7 +131,8 @@ impl ConnectionService {
     ) -> io::Result<()> {
         // `journal/proxies.md` lists the libraries' other defaults, and why they stay.
         let is_proxy = self.connection.is_proxy;
-        let mut builder = auto::Builder::new(StreamExecutor { is_proxy });
+        let executor = StreamExecutor::new(is_proxy);
+        let mut builder = auto::Builder::new(executor.clone());
         builder
             .http1()
             .timer(TokioTimer::new())
@@ -155,25 +158,32 @@ impl ConnectionService {
                 // By default, the 1,025th stream error in a connection's lifetime ends it.
                 .max_local_error_reset_streams(None);
         }
-        let service = service_fn(|request| self.clone().handle_request(request));
+        let service = service_fn(|request: Request<Incoming>| {
+            let is_small = self
+                .connection
+                .port
+                .small_paths
+                .contains(&request.uri().path());
+            executor.set_next_small(is_small);
+            self.clone().handle_request(request, is_small)
+        });
         let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
         // Polling these takes locks that all connections share, so it happens only when one wakes.
         let mut ends = FuturesUnordered::from_iter([async {
             tokio::select! {
-                () = self.wait_for_removal() => Err("its key has left the topology".into()),
+                () = self.wait_for_removal() => Err("its key has left the topology"),
                 () = self.connection.port.drained.cancelled() => Ok(()),
             }
         }]);
-        let result = tokio::select! {
-            result = connection.as_mut() => result,
-            Some(end) = ends.next() => match end {
-                Ok(()) => {
-                    connection.as_mut().graceful_shutdown();
-                    connection.await
-                }
-                removal => removal,
-            },
-        };
+        let mut serve = pin!(std::future::poll_fn(|context| {
+            if let Poll::Ready(Some(end)) = ends.poll_next_unpin(context) {
+                end?;
+                connection.as_mut().graceful_shutdown();
+            }
+            connection.as_mut().poll(context)
+        }));
+        let result: Result<(), Box<dyn Error + Send + Sync>> =
+            executor.run_connection(serve.as_mut()).await;
         result.map_err(io::Error::other)
     }
 
@@ -191,16 +201,21 @@ impl ConnectionService {
     async fn handle_request(
         self: Arc<Self>,
         request: Request<Incoming>,
+        is_small: bool,
     ) -> Result<Response, Infallible> {
         let is_grpc = is_grpc_request(request.headers());
-        let response = self.route_request(request).await;
+        let response = self.route_request(request, is_small).await;
         Ok(match is_grpc {
             true => truncate_status_message(response.unwrap_or_else(Status::into_http)),
             false => response.unwrap_or_else(|refusal| create_http_refusal(&refusal)),
         })
     }
 
-    async fn route_request(&self, request: Request<Incoming>) -> Result<Response, Status> {
+    async fn route_request(
+        &self,
+        request: Request<Incoming>,
+        is_small: bool,
+    ) -> Result<Response, Status> {
         if self.connection.port.is_draining() {
             return Err(Status::unavailable("the server is stopping"));
         }
@@ -213,14 +228,10 @@ impl ConnectionService {
         let head_bytes: usize = (request.headers().iter())
             .map(|(name, value)| name.as_str().len() + value.len())
             .sum();
-        let fixed_bytes = match self
-            .connection
-            .port
-            .small_paths
-            .contains(&request.uri().path())
-        {
-            true => SMALL_REQUEST_BYTES,
-            false => REQUEST_BYTES,
+        let fixed_bytes = if is_small {
+            SMALL_REQUEST_BYTES
+        } else {
+            REQUEST_BYTES
         };
         let permit = caller.reserve_bytes(fixed_bytes.max(2 * head_bytes))?;
         let outcome = Arc::new(BodyOutcome::default());

@@ -18,12 +18,13 @@ mod proxies;
 mod request_body;
 mod response_body;
 mod shares;
+mod streams;
 mod tls;
 mod unanswered;
 
 pub use acceptor::{Acceptor, Peers, PortConfig, bind_listener};
 pub use caller::{Caller, WorkGuard};
-pub use connection::is_grpc_request;
+pub use connection::{SMALL_REQUEST_BYTES, is_grpc_request};
 pub use limit::{Limit, Permit, report_refusal};
 pub use producer::produce_in_task;
 pub use proxies::TrustedProxies;

@@ -8,14 +8,8 @@ use std::{
 use axum::http::{HeaderMap, HeaderName};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
-use tokio_util::sync::CancellationToken;
 
 const FORWARDED_FOR_HEADER: HeaderName = HeaderName::from_static("x-forwarded-for");
-
-tokio::task_local! {
-    /// Cancelling it resets the HTTP/2 stream that this task serves.
-    static STREAM_CLOSED: CancellationToken;
-}
 
 /// The addresses and networks whose `X-Forwarded-For` header names a request's client.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,30 +68,6 @@ impl From<TrustedProxies> for Vec<String> {
     fn from(proxies: TrustedProxies) -> Self {
         proxies.0.iter().map(IpNet::to_string).collect()
     }
-}
-
-/// Spawns the task of each HTTP/2 stream. A proxy's connection carries the streams of many clients,
-/// so each of those can be evicted alone.
-#[derive(Clone, Copy)]
-pub(crate) struct StreamExecutor {
-    pub is_proxy: bool,
-}
-
-impl<F: Future<Output: Send> + Send + 'static> hyper::rt::Executor<F> for StreamExecutor {
-    fn execute(&self, stream: F) {
-        if self.is_proxy {
-            let closed = CancellationToken::new();
-            let stream = closed.clone().run_until_cancelled_owned(Box::pin(stream));
-            tokio::spawn(STREAM_CLOSED.scope(closed, stream));
-        } else {
-            tokio::spawn(stream);
-        }
-    }
-}
-
-/// Returns the token that resets the current stream of a proxy's HTTP/2 connection.
-pub(crate) fn get_stream_token() -> Option<CancellationToken> {
-    STREAM_CLOSED.try_with(Clone::clone).ok()
 }
 
 #[cfg(test)]

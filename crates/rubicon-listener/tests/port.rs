@@ -406,3 +406,25 @@ async fn idle_connection_outlasts_a_proxys_idle_timeout() {
         assert_eq!(read_status(&mut stream).await, Some(200));
     }
 }
+
+#[tokio::test]
+async fn small_requests_of_one_connection_wait_concurrently() {
+    // More than can run in the connection's task.
+    const REQUEST_COUNT: usize = 100;
+    let barrier = std::sync::Arc::new(tokio::sync::Barrier::new(REQUEST_COUNT));
+    let wait_for_all = async move || barrier.wait().await.is_leader().to_string();
+    let config = PortConfig {
+        small_paths: &["/wait"],
+        ..create_small_config()
+    };
+    let (_, address) = start_port(config, Router::new().route("/wait", get(wait_for_all)));
+    let mut sender = connect_http2(address).await;
+    let responses = (0..REQUEST_COUNT).map(|_| {
+        let request = create_proxied_request("/wait", "192.0.2.1");
+        sender.send_request(request, true).unwrap().0
+    });
+    let responses = timeout(TIMEOUT, futures::future::try_join_all(responses)).await;
+    for response in responses.unwrap().unwrap() {
+        assert_eq!(response.status(), 200);
+    }
+}

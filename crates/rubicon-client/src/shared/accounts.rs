@@ -26,8 +26,11 @@ use crate::{
     reads::{AccountAnswer, check_account_block},
 };
 
-/// How long reads are collected. Two clients' reads that are closer than this start a batch.
-const BATCH_INTERVAL: Duration = Duration::from_millis(10);
+/// How long reads are collected. A batch costs about as much as five reads in it.
+const BATCH_INTERVAL: Duration = Duration::from_millis(20);
+/// The last clients of a shard, whose reads run alone while fewer than [`MAX_RUNNING_READS`] do.
+const RECENT_CLIENT_COUNT: usize = 8;
+const MAX_RUNNING_READS: usize = 4;
 /// Long enough to ask a standby after a silent owner.
 const BATCH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -37,27 +40,32 @@ type QueuedRead = (Address, oneshot::Sender<AccountAnswer<Account>>);
 #[derive(Debug, Default)]
 pub(super) struct AccountReads {
     queue: Arc<WorkQueue<QueuedRead>>,
-    /// The client and start of the last read.
-    last_read: Mutex<Option<(u32, Instant)>>,
-    /// Each running read holds a clone.
+    recent: Mutex<RecentReads>,
+    /// Each read that runs alone holds a clone.
     running: Arc<()>,
+}
+
+#[derive(Debug, Default)]
+struct RecentReads {
+    /// The newest first.
+    client_ids: [Option<u32>; RECENT_CLIENT_COUNT],
+    last_time: Option<Instant>,
 }
 
 impl AccountReads {
     /// Records a read of `client_id`, and returns whether others are likely to share a batch with it.
-    /// A client that reads one account after another is not delayed.
+    /// A few clients that each read one account after another are not delayed.
     fn record_read(&self, client_id: u32) -> bool {
         let now = Instant::now();
-        let mut last_read = self
-            .last_read
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner);
-        let is_concurrent = Arc::strong_count(&self.running) > 1;
-        last_read
-            .replace((client_id, now))
-            .is_some_and(|(id, time)| {
-                now - time < BATCH_INTERVAL && (id != client_id || is_concurrent)
-            })
+        let mut recent = self.recent.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_new_client = !recent.client_ids.contains(&Some(client_id));
+        if is_new_client {
+            recent.client_ids.rotate_right(1);
+            recent.client_ids[0] = Some(client_id);
+        }
+        let is_busy =
+            (recent.last_time.replace(now)).is_some_and(|time| now - time < BATCH_INTERVAL);
+        is_busy && (is_new_client || Arc::strong_count(&self.running) > MAX_RUNNING_READS)
     }
 }
 
@@ -74,7 +82,6 @@ impl Client {
         let reads = &self.shared_queues().accounts[shard.index()];
         let is_batched = self.is_direct()
             && get_current_budget().is_some_and(|budget| reads.record_read(budget.client_id()));
-        let _running = reads.running.clone();
         if is_batched {
             let (sender, answer) = oneshot::channel();
             if let Some(worker) = reads.queue.push_items([(*address, sender)]) {
@@ -84,6 +91,7 @@ impl Client {
                 return Ok(answer);
             }
         }
+        let _running = reads.running.clone();
         Box::pin(read_alone()).await
     }
 
@@ -165,13 +173,11 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn only_close_reads_of_two_clients_or_concurrent_reads_are_batched() {
+    async fn only_close_reads_of_new_clients_or_many_concurrent_reads_are_batched() {
         let reads = AccountReads::default();
-        assert_eq!(
-            [1, 1, 2].map(|id| reads.record_read(id)),
-            [false, false, true]
-        );
-        let _running = reads.running.clone();
+        let batched = [1, 1, 2, 1, 2].map(|id| reads.record_read(id));
+        assert_eq!(batched, [false, false, true, false, false]);
+        let _running = vec![reads.running.clone(); MAX_RUNNING_READS];
         assert!(reads.record_read(2));
         tokio::time::advance(BATCH_INTERVAL).await;
         assert!(!reads.record_read(3));

@@ -9,15 +9,16 @@ mod statements;
 
 use axum::{
     Json, Router,
-    extract::{DefaultBodyLimit, FromRequestParts, Request},
+    extract::{DefaultBodyLimit, FromRequestParts, Request, State},
     handler::Handler,
     http::{
         Method,
         header::{CONTENT_TYPE, RETRY_AFTER},
     },
-    response::Response,
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
+use futures::FutureExt;
 use rubicon_client::{ClientError, Code};
 use tower_http::cors::{AllowOrigin, CorsLayer};
 use utoipa::OpenApi;
@@ -75,6 +76,19 @@ pub(crate) fn handle_submission(
 ) -> impl Future<Output = Response> {
     DefaultBodyLimit::max(MAX_BODY_BYTES).apply(&mut request);
     payments::submit_payment.call(request, gateway)
+}
+
+/// Serves `request` without CORS headers, if it is a `GET /v1/accounts/ADDRESS` without a query.
+pub(crate) fn handle_account_read(
+    gateway: &Gateway,
+    request: &Request,
+) -> Option<impl Future<Output = Response> + use<>> {
+    let is_plain_get = request.method() == Method::GET && request.uri().query().is_none();
+    let path = request.uri().path().strip_prefix("/v1/accounts/");
+    let address = path.filter(|_| is_plain_get)?.parse().ok()?;
+    let query = Query(Default::default());
+    let account = accounts::get_account(State(gateway.clone()), Path(address), query);
+    Some(account.map(IntoResponse::into_response))
 }
 
 pub(crate) fn create_router(gateway: Gateway) -> Router {

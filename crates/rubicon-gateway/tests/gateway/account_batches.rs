@@ -47,7 +47,7 @@ async fn read_balances(evidence: AccountEvidence) -> Vec<u64> {
             }
         });
         tokio::spawn(async move {
-            // The first read is still running when the others arrive.
+            // The first reads are still running when the others arrive.
             batch_count.wait_for(|count| *count > 0).await.unwrap();
             loop {
                 let account = prove_account(&ADDRESS, SINGLE_BALANCE, LATER_MASTER_HEIGHT);
