@@ -73,10 +73,19 @@ impl<T: Send + 'static> Settler<T> {
 
     /// Adds `payment` with the `DEBITED` result that was just proved.
     pub fn add_debit(&mut self, token: T, payment: &SignedPayment, debited: PaymentResult) {
-        if self.tracker.is_empty() {
-            self.epoch = self.client.get_restart_epoch();
-        }
+        self.adopt_epoch();
         self.track_debit(token, payment, debited);
+    }
+
+    /// Moves an empty tracker to the newest restart epoch. What it has learned or still asks about
+    /// the shards may be of a branch that the recovery has dropped.
+    fn adopt_epoch(&mut self) {
+        let epoch = self.client.get_restart_epoch();
+        if self.tracker.is_empty() && self.epoch != epoch {
+            self.tracker = CreditTracker::new(self.client.shard_count());
+            self.queries.clear();
+            self.epoch = epoch;
+        }
     }
 
     fn track_debit(&mut self, token: T, payment: &SignedPayment, debited: PaymentResult) {
@@ -98,9 +107,7 @@ impl<T: Send + 'static> Settler<T> {
         debited: PaymentResult,
         epoch: u32,
     ) -> Result<(), T> {
-        if self.tracker.is_empty() {
-            self.epoch = self.client.get_restart_epoch();
-        }
+        self.adopt_epoch();
         if epoch < self.epoch {
             return Err(token);
         }

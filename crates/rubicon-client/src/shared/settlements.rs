@@ -21,7 +21,7 @@ pub(super) struct Debit {
     payment: SignedPayment,
     debited: PaymentResult,
     result: oneshot::Sender<PaymentResult>,
-    /// The newest restart epoch when it was queued.
+    /// The newest restart epoch when it was proved.
     epoch: u32,
 }
 
@@ -54,15 +54,18 @@ impl Client {
             return result;
         }
         let (sender, settled) = oneshot::channel();
-        self.queue_debits(vec![Debit::new(payment.clone(), result, sender)]);
+        self.queue_debits(
+            vec![Debit::new(payment.clone(), result, sender)],
+            self.get_restart_epoch(),
+        );
         settled.await.unwrap_or_default().with_id(payment.id())
     }
 
-    pub(super) fn queue_debits(&self, debits: Vec<Debit>) {
+    /// Queues `debits`, which were proved while `epoch` was the newest restart epoch.
+    pub(super) fn queue_debits(&self, debits: Vec<Debit>, epoch: u32) {
         if debits.is_empty() {
             return;
         }
-        let epoch = self.get_restart_epoch();
         let debits = debits.into_iter().map(|debit| Debit { epoch, ..debit });
         if let Some(worker) = self.shared_queues().debits.push_items(debits) {
             tokio::spawn(track_debits(self.clone(), worker));

@@ -103,10 +103,10 @@ async fn run_stream(client: Client, shard: ShardId, mut worker: Worker<QueuedPay
                     return;
                 }
             }
-            Some(results) = receiver.recv() => {
+            Some((results, epoch)) = receiver.recv_with_epoch() => {
                 let mut debits = Vec::new();
                 results.into_iter().for_each(|result| unanswered.apply_result(result, &mut debits));
-                client.queue_debits(debits);
+                client.queue_debits(debits, epoch);
             }
             () = tokio::time::sleep(IDLE_TIMEOUT), if unanswered.entries.is_empty() => {
                 if worker.try_finish() {

@@ -118,8 +118,8 @@ pub struct ResultReceiver {
 }
 
 type Batch = (Vec<Submission>, Capacity);
-/// A response with what its payments and its evidence occupy.
-type ResultBatch = (SubmitResponse, Capacity, Option<Reservation>);
+/// A response, the newest restart epoch when it was proved, and what its payments and its evidence occupy.
+type ResultBatch = (SubmitResponse, u32, Capacity, Option<Reservation>);
 
 impl Client {
     /// Opens an ordered submission stream for any shards, with its own connections. It connects on
@@ -253,6 +253,12 @@ impl ResultReceiver {
         self.results.recv().await.map(|(response, ..)| response)
     }
 
+    /// Like [`recv`](Self::recv), with the newest restart epoch when the results were proved.
+    pub(crate) async fn recv_with_epoch(&mut self) -> Option<(Vec<PaymentResult>, u32)> {
+        let (response, epoch, ..) = self.results.recv().await?;
+        Some((response.results, epoch))
+    }
+
     /// Fails with the cause once a gateway, or a proxy before it, has denied the stream. The payments
     /// that were unanswered then are refused with `UNAVAILABLE`.
     pub fn check_failure(&self) -> Result<(), ClientError> {
@@ -307,7 +313,9 @@ mod tests {
                 results: vec![PaymentResult::default()],
                 evidence: Bytes::new(),
             };
-            sender.send((response, Capacity::default(), None)).unwrap();
+            sender
+                .send((response, 0, Capacity::default(), None))
+                .unwrap();
         }
         for expected in [MAX_MERGED_RESULTS, 3] {
             assert_eq!(receiver.recv().await.unwrap().len(), expected);

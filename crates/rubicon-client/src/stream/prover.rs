@@ -200,7 +200,8 @@ impl Prover {
                 response.evidence = evidence.clone();
             }
             let capacity = self.capacity.split(byte_count);
-            let _ = self.results.send((response, capacity, reservation));
+            let epoch = self.client.get_restart_epoch();
+            let _ = self.results.send((response, epoch, capacity, reservation));
         }
     }
 }
