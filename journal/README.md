@@ -129,6 +129,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Signature jobs](signature-jobs.md) | Job sizes, forging owners, and forgeries from clients |
 | [CPU per payment](cpu-per-payment.md) | Profiles of validators and collators, and what each change gained |
 | [Submission path](submission-path.md) | The cost of submissions and reads |
+| [Single payments](single-payments.md) | What independent wallets cost a gateway |
 | [Gateway forwarding](gateway-forwarding.md) | How the gateway forwards payments and reads |
 | [Thread priorities](thread-priorities.md) | Pools, priorities and wake-ups |
 | [Allocator](allocator.md) | The cost of fresh pages |
