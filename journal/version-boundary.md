@@ -84,3 +84,22 @@ All of it is pure: bytes in, verified values out. The upgrade opens the files, c
 | Carry the old queue in each snapshot | A second source of slices in fetching, retention, recovery and each later checkpoint format |
 | Replicas serve old blocks as opaque records | Retention and repair would track a second kind of block, for the few seconds in which the archiver catches up |
 | Two epoch starts, one on each side of the offline blocks | No change to finality proofs, but a process that knew only the first could run consensus in it |
+
+## Results
+
+With 5 million accounts, the commands and the restart took 12.5 to 17.5 s; [the manual](../docs/upgrade.md#duration) has the table. One conversion costs about 3 s of CPU,
+spread over the shards, so repeating it in each step is cheaper than trusting a stored result. `apply` is the longest step: it writes six copies of the state, one process after another.
+That chain had been drained, so the time for a deep backlog is not measured.
+
+The released 0.5.0 and 0.6.0 both refuse a directory after `approve`, and leave it unchanged. After `abandon` they ran on, and a copy of the plan with its approvals could be neither applied nor approved again.
+For 0.3.0 the same rule for file names was only read in its source, and 0.4.0 was not run.
+
+A second reader found what the first version missed:
+
+| Fault | Fix |
+|---|---|
+| The new store lost the clock record. It also lost the operator's confirmation, which showed only when the fixtures became an hour old | Both carry over |
+| Old blocks that no source had were skipped silently, below a marker that claimed them | `propose` and every `apply` name them |
+| `apply` replaced a store that had a later final block, as after an approval by restored validators | It refuses |
+| With local directories as further sources, `apply` could start from another checkpoint than the approvers, and get another master state | The conversion reads only the plan |
+| The start of a rehearsal with the real keys is valid for the real chain | Open: rehearsal-1. It needs the times with which a recovery's start tells a drill |

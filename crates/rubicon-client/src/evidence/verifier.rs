@@ -300,7 +300,7 @@ impl Verifier {
         let header = &header;
         check_condition(!header.format.is_old(), || {
             format!(
-                "block {} of shard {} has an old format",
+                "block {} of shard {} has an old format; until the chain runs `rubicon upgrade`, use the client of its release",
                 block.height, block.shard
             )
         })?;
