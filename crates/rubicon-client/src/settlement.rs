@@ -377,3 +377,28 @@ impl Client {
         .await
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Genesis, proto::ChainInfo};
+
+    #[tokio::test]
+    async fn empty_settler_drops_the_probes_of_another_epoch() {
+        let genesis_json = include_str!("../tests/proofs_v2/genesis.json");
+        let genesis = Genesis::from_json(genesis_json.as_bytes()).unwrap();
+        let client = Client::from_chain_info(ChainInfo {
+            genesis_json: genesis_json.to_owned(),
+            collator_urls: vec!["http://127.0.0.1:1".to_owned(); genesis.config.collators.len()],
+            ..ChainInfo::default()
+        });
+        let mut settler = Settler::<()>::new(client.unwrap());
+        settler.adopt_epoch();
+        settler.queries.push(Box::pin(std::future::pending()));
+        settler.adopt_epoch();
+        assert_eq!(settler.queries.len(), 1);
+        settler.epoch += 1;
+        settler.adopt_epoch();
+        assert!(settler.queries.is_empty());
+    }
+}
