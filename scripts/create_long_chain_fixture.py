@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Continue the chain of `chain-0.3.0.tar.gz` under releases 0.5.0 and 0.6.0, through a recovery.
 
-Usage: scripts/create_long_chain_fixture.py RUBICON_0_5_0 RUBICON_0_6_0 crates/rubicon/tests/fixtures
+Usage: scripts/create_long_chain_fixture.py RUBICON_0_5_0 RUBICON_0_6_0 FIXTURE_DIRECTORY
 
 It writes `chain-long.tar.xz` to that directory, with the layout of `create_chain_fixture.py`.
 The chain has blocks of protocol versions 1 to 4. The recovery has dropped the payment of

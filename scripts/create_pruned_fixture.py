@@ -24,6 +24,7 @@ from create_chain_fixture import (
     send_request,
     submit_pipelined,
 )
+
 from rubicon_pay import Client, Payment, read_key_file
 
 UNPRUNED_NODE = "verifier-3-0"

@@ -14,6 +14,9 @@ python3 -m venv "$environment"
 "$environment/bin/ruff" format --check .
 "$environment/bin/ruff" check .
 "$environment/bin/mypy"
+# These scripts use the SDK.
+"$environment/bin/ruff" check --config pyproject.toml ../../scripts/create_*_fixture.py
+"$environment/bin/mypy" ../../scripts/create_*_fixture.py
 
 python3 -m venv --clear --without-pip "$package_environment"
 "$environment/bin/pip" wheel --no-deps --wheel-dir "$package_environment" .

@@ -1,8 +1,8 @@
 //! Streams: the master chain's blocks, or one shard's, in objects.
 //!
 //! A *primary* object is named `FIRST`. It starts above the primary one before it, and ends below
-//! the next, so concurrent writers compete for one name. Version 0.5.0 reads only these, and its
-//! own `late/HEIGHT` objects. A *unique* object is named `FIRST-LAST-HASH`, so no copy between
+//! the next, so concurrent writers compete for one name. Release 0.5.0 also wrote
+//! `late/HEIGHT` objects. A *unique* object is named `FIRST-LAST-HASH`, so no copy between
 //! archives can replace it with other content. Copies can make any objects overlap, so a look-up
 //! tries every one that can hold its height.
 

@@ -318,12 +318,9 @@ fn create_config(finality: &FinalityVerifier, parent_height: u64) -> EpochConfig
     }
 }
 
-/// The resumptions of a start whose parent has `state`. Blocks before protocol version 4 name none.
+/// The resumptions of a start whose parent has `state`.
 pub(crate) fn list_resumptions(state: &MasterState) -> Vec<(u64, u64)> {
-    match state.config.has_v4_rules() {
-        true => state.outages.iter_resumptions().collect(),
-        false => Vec::new(),
-    }
+    state.outages.iter_resumptions().collect()
 }
 
 fn create_start(

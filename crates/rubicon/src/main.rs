@@ -9,7 +9,6 @@ mod chain_pins;
 mod checkpoint_file;
 mod client_arguments;
 mod commands;
-mod expiry_claims;
 mod interruption;
 mod journal;
 mod json_log;
@@ -56,7 +55,7 @@ enum Command {
     Reconfigure(commands::reconfigure::Arguments),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(rubicon_recovery::RecoverCommand),
-    /// Move a stopped chain from protocol version 2 to 3, keeping every final block.
+    /// Move a stopped chain of an earlier release to protocol version 5, keeping every final block.
     Upgrade(rubicon_recovery::UpgradeCommand),
     /// Create an account key.
     Keygen(commands::keygen::Arguments),

@@ -14,7 +14,6 @@ use tokio::time::{Instant, sleep};
 
 pub use crate::journal::StoredPayment;
 use crate::{
-    expiry_claims::ExpiryClaims,
     journal::{Attempt, FORMAT_VERSION, Journal, JournalState, Step},
     json_log::LogLocked,
     sender_state::{SenderState, list_recovery_epochs},
@@ -30,7 +29,6 @@ const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 pub struct PaymentRecord {
     path: PathBuf,
     journal: Journal,
-    expiry_claims: ExpiryClaims,
     chain_id: Hash,
     idempotency_key: String,
     /// The payment of each signing.
@@ -69,7 +67,6 @@ impl PaymentRecord {
         Ok(Self {
             path,
             journal,
-            expiry_claims: ExpiryClaims::open(directory, sender)?,
             chain_id: *chain_id,
             idempotency_key: idempotency_key.to_owned(),
             payments,
@@ -199,21 +196,11 @@ impl PaymentRecord {
             .await
     }
 
-    /// Stores `payment`, unless another command may have signed the same one.
     fn store_new_payment(&mut self, payment: &SignedPayment) -> Result<(), ClientError> {
-        let abort = |error: anyhow::Error| {
-            ClientError::new(
-                Code::Aborted,
-                format!("cannot store the payment: {error:#}"),
-            )
-        };
-        match (self.expiry_claims.try_claim(payment.expires_at_ms())).map_err(abort)? {
-            true => self.store_payment(payment).map_err(abort),
-            false => Err(ClientError::new(
-                Code::AlreadyExists,
-                "expires_at_ms is claimed",
-            )),
-        }
+        self.store_payment(payment).map_err(|error| {
+            let message = format!("cannot store the payment: {error:#}");
+            ClientError::new(Code::Aborted, message)
+        })
     }
 
     fn store_payment(&mut self, payment: &SignedPayment) -> Result<()> {

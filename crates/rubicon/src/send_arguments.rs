@@ -16,7 +16,6 @@ use serde::Serialize;
 use crate::{
     batch::{SignatureSource, seal_unsigned},
     client_arguments::{ApiArguments, KeyArguments},
-    expiry_claims::ExpiryClaims,
     interruption::run_until_interrupted,
     output::{OutputArguments, print_json, print_warning},
     payment_record::PaymentRecord,
@@ -201,8 +200,7 @@ impl SendArguments {
             let mut content = client.create_content(sender, action).await?;
             content.sequence = self.sequence.unwrap_or(content.sequence);
             content.max_fee = max_fee.or(content.max_fee);
-            content.expires_at_ms = ExpiryClaims::open(&self.session.state, &sender)?
-                .claim_latest(client.estimate_time_ms().await + self.get_lifetime_ms())?;
+            content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
             content.reference = reference.unwrap_or_default().into_bytes();
             let (state, signers) = (
                 SenderState::fetch(&client, sender).await?,

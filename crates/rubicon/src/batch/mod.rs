@@ -24,7 +24,6 @@ use self::{
 };
 use crate::{
     client_arguments::ApiArguments,
-    expiry_claims::ExpiryClaims,
     interruption::run_until_interrupted,
     journal::{BatchIdentity, Journal, JournalState},
     output::{escape_controls, format_table, format_time, print_warning},
@@ -301,7 +300,6 @@ impl Batch {
             let mut payer = Payer {
                 client: &client,
                 payments,
-                expiry_claims: ExpiryClaims::open(&arguments.state, &sender)?,
                 results_path,
                 max_fee,
                 last_progress: tokio::time::Instant::now(),

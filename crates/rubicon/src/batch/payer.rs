@@ -20,7 +20,6 @@ use super::{
     results::write_results,
 };
 use crate::{
-    expiry_claims::ExpiryClaims,
     journal::{Attempt, Journal, Step, Terms},
     output::print_json,
     sender_state::{SenderState, list_recovery_epochs},
@@ -43,7 +42,6 @@ pub struct Payer<'a> {
     pub payments: RowPayments<'a>,
     pub journal: Journal,
     pub history: History,
-    pub expiry_claims: ExpiryClaims,
     pub results_path: &'a Path,
     /// The highest fee of one row.
     pub max_fee: u64,
@@ -215,9 +213,8 @@ impl Payer<'_> {
             ),
         };
         sender.check_lifetime(lifetime_ms)?;
-        let max_expires_at_ms = self.client.estimate_time_ms().await + lifetime_ms;
         let terms = Terms {
-            expires_at_ms: self.expiry_claims.claim_latest(max_expires_at_ms)?,
+            expires_at_ms: self.client.estimate_time_ms().await + lifetime_ms,
             max_fee: Some(self.max_fee),
             nonce: Some(rand::random()),
             signers: self.payments.source.list_signers(),

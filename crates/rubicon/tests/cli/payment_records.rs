@@ -26,7 +26,6 @@ fn records_survive_faults_and_identify_their_payments() {
             check_diverged_journal_is_refused,
             check_random_key_pays_once,
             check_unprinted_payment_is_reported,
-            check_claimed_expiry_is_not_signed,
             check_every_signing_has_its_own_nonce,
             check_concurrent_commands_share_a_key,
             check_payments_of_another_batch_are_refused,
@@ -109,32 +108,6 @@ fn check_unprinted_payment_is_reported(devnet: &Devnet, directory: &Path) {
     assert!(command.stderr(open_full_disk()).status().unwrap().success());
 }
 
-/// Other commands have claimed three of every four expiries.
-fn check_claimed_expiry_is_not_signed(devnet: &Devnet, directory: &Path) {
-    let (account, recipient) = (read_address(directory, 4), create_address(4));
-    let claims = directory.join(format!("state-4/expiries/{account}"));
-    fs::create_dir_all(&claims).unwrap();
-    let claimed_range = get_unix_time_ms() + 30_000..get_unix_time_ms() + 60_000;
-    let is_claimed = |time_ms: &u64| claimed_range.contains(time_ms) && !time_ms.is_multiple_of(4);
-    for time_ms in claimed_range.clone().filter(is_claimed) {
-        File::create(claims.join(time_ms.to_string())).unwrap();
-    }
-    let pay = format!("pay --account {account} --to {recipient} --amount 1 --state-dir state-4");
-    for flags in [
-        "--from chain/accounts/4.key --json",
-        "--prepare --lifetime-s 35",
-    ]
-    .repeat(4)
-    {
-        let output = parse_json(&devnet.run_client(&format!("{pay} {flags}")));
-        let payment = output.get("payment").unwrap_or(&output);
-        let expires_at_ms = payment["expires_at_ms"].as_u64().unwrap();
-        assert!(!is_claimed(&expires_at_ms), "{flags} reused an expiry");
-        assert!(claims.join(expires_at_ms.to_string()).exists());
-    }
-}
-
-/// Commands on different machines share no claims of expiries.
 fn check_every_signing_has_its_own_nonce(devnet: &Devnet, directory: &Path) {
     let (account, recipient) = (read_address(directory, 9), create_address(9));
     let mut nonces = BTreeSet::new();

@@ -59,16 +59,11 @@ pub fn validate_change(change: &ConfigChange) -> Result<()> {
     let money = &change.next.money;
     let issuer = money.issuer.map(|issuer| issuer.address);
     (issuer.iter().chain(&money.fee_account)).try_for_each(check_recipient)?;
-    // The chain itself checks this only from protocol version 3 on.
-    change
-        .next
-        .limits
-        .check_payment_fits(change.next.execution_rounds)?;
     change.validate()?;
     if change.next.limits != change.previous.limits {
         let next = &change.next;
         next.limits.check_queue_progress()?;
-        // The chain checks only the smaller sizes of protocol version 2.
+        // The chain checks smaller sizes, because it knows no application.
         rubicon_ledger::compute_size_bounds(next.execution_rounds).check_limits(&next.limits)?;
     }
     let mut urls = (change.processes.iter()).filter_map(|process| process.api_url.as_deref());
