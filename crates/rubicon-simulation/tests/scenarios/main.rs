@@ -17,6 +17,7 @@ mod failed_terms;
 mod failover;
 mod floods;
 mod full_blocks;
+mod golden_bytes;
 mod hot_accounts;
 mod keys;
 mod known_issues;
