@@ -35,7 +35,7 @@ impl Verifier {
         }
         let (starts, subject) =
             decode_evidence(proof.format_version, &self.chain_id, &proof.evidence)?;
-        (self.finality().add_epoch_starts(&starts)).map_err(ProofError::from_reason)?;
+        (self.add_received_starts(&starts)).map_err(ProofError::from_reason)?;
         match subject {
             Subject::Receipt(receipt) => {
                 let (debit, settlements) = convert_receipt(receipt)?;

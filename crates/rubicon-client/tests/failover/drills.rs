@@ -1,13 +1,15 @@
 //! The SDK against a Byzantine collator that holds the start of a recovery drill.
 
 use rubicon_client::{
-    Client,
+    Client, Proof,
     proto::{
         GetEpochStartsRequest, GetEpochStartsResponse,
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
-use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, SignerKnowledge, StartReason, encode};
+use rubicon_types::{
+    Address, ApprovedEpochStart, EpochStart, Hash, SignerKnowledge, StartReason, encode,
+};
 use tonic::{
     Request, Response, Status,
     transport::{Server, server::TcpIncoming},
@@ -30,6 +32,18 @@ impl Rubicon for StartServer {
     }
 }
 
+/// A file of release 0.6.0 with `approved`, and the balance of no account.
+fn create_old_proof(chain_id: Hash, approved: ApprovedEpochStart) -> Proof {
+    let proof = serde_json::json!({
+        "format_version": 2,
+        "chain_id": chain_id,
+        "claim": {"kind": "balance", "address": Address([1; 32]), "balance": "0", "next_sequence": 0, "is_closed": false},
+        "block": {"shard": 0, "height": 0, "master_height": 0, "chain_time_ms": 0},
+        "evidence": hex::encode(encode(&(vec![approved], 1u8, 0u8, 0u32))),
+    });
+    serde_json::from_value(proof).unwrap()
+}
+
 #[tokio::test]
 async fn new_client_takes_a_recovery_unless_a_collator_has_a_later_block() {
     // The honest collator is at height 10.
@@ -50,7 +64,8 @@ async fn new_client_takes_a_recovery_unless_a_collator_has_a_later_block() {
             proposed_at_ms: get_master_time_ms(proposal_height),
         });
         let approvals = vec![start.approve(0, &get_validator_key())];
-        let service = RubiconServer::new(StartServer(ApprovedEpochStart::new(start, approvals)));
+        let approved = ApprovedEpochStart::new(start, approvals);
+        let service = RubiconServer::new(StartServer(approved.clone()));
         let (mut chain_info, [honest, _]) = start_collators();
         honest.publish_summary(10, 0, 0);
         let incoming = TcpIncoming::bind(([127, 0, 0, 1], 0).into()).unwrap();
@@ -65,6 +80,8 @@ async fn new_client_takes_a_recovery_unless_a_collator_has_a_later_block() {
             !is_accepted,
             "{error}"
         );
+        let old_proof = create_old_proof(*client.chain_id(), approved);
+        assert!(client.verifier().verify_proof(&old_proof).is_err());
         let expected_epoch = previous.number() + u32::from(is_accepted);
         assert_eq!(client.get_base_config().epoch, expected_epoch);
     }
