@@ -35,7 +35,11 @@ async fn escrow_of_release_0_6_0_is_released_after_the_upgrade() -> Result<()> {
     let genesis = Arc::new(deployment.genesis.clone());
     let chain_id = genesis.compute_chain_id();
     let config = ArchiveConfig::Directory(directory.path().join("archive"));
-    let reader = ArchiveReader::new(EscrowApplication, Archive::open(&config, chain_id)?, genesis);
+    let reader = ArchiveReader::new(
+        EscrowApplication,
+        Archive::open(&config, chain_id)?,
+        genesis,
+    );
     let legacy = EscrowApplication.create_legacy(&deployment.genesis);
     let mut external_count = 0;
     let starts = reader.read_epoch_starts().await?;

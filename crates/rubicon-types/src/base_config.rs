@@ -82,11 +82,6 @@ impl BaseConfig {
         crate::is_old_version(self.protocol_version)
     }
 
-    /// Whether the rules that protocol version 3 introduced apply.
-    pub fn has_v3_rules(&self) -> bool {
-        self.protocol_version >= 3
-    }
-
     /// Whether the rules of protocol version 4 apply.
     pub fn has_v4_rules(&self) -> bool {
         crate::get_rules_version(self.protocol_version) >= 4

@@ -141,16 +141,6 @@ impl EpochConfig {
         }
     }
 
-    /// Whether the rules that protocol version 3 introduced apply.
-    pub fn has_v3_rules(&self) -> bool {
-        self.protocol_version >= 3
-    }
-
-    /// Whether the rules that protocol version 4 introduced apply.
-    pub fn has_v4_rules(&self) -> bool {
-        get_rules_version(self.protocol_version) >= 4
-    }
-
     /// The number of shards.
     pub fn shard_count(&self) -> u8 {
         self.shards.len() as u8

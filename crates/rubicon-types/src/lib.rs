@@ -40,7 +40,6 @@ pub mod state_tree;
 mod stored_start;
 mod topology;
 mod trace;
-pub mod v1;
 pub mod varint;
 
 pub use absence::AbsenceProof;
