@@ -151,6 +151,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
 | [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |
+| [Review of version 5 groundwork](review-of-version-5-groundwork.md) | A second reading of the signature kernel, the upgrade, archive copies and drills |
 | [Twin mechanisms](twin-mechanisms.md) | Time types, the configuration in force, and which duplicates were merged |
 | [CI time](ci-time.md) | What made a run from a fresh clone slow |
 | [Load generator](load-generator.md) | The generator's own cost |
