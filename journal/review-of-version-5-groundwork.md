@@ -65,7 +65,12 @@ Unless a row names a test or a run, its fault was found by reading and not repro
 | The simulated client waits 4 s for a settlement proof, not 0.5 s | It is the SDK's timeout. No scenario's limit changed |
 | Expected failures of old versions, and catch-up from peers of 0.5.0 | Their mechanisms are gone. The same scenarios of version 5 stay |
 
-## Not read
+## A third reader
+
+Another model that wrote none of them read these, and found no fault: site collectors and their recovery rule, the anchored timeouts, the failover after a stall, the disk allowance, both changes of the clock,
+the committee draws, the two fixes above by the second reader, the settler's change of epoch, the repeated `apply`, and the listener's waker. One weakness: a validator that claims a site of its own is drawn into more committees.
+
+## Not read by the second reader
 
 - The consensus changes (site collectors, anchored timeouts) and the early `master_ref`, which their authors read for each other. The later changes of failover and of the disk allowance were only skimmed.
 - In `rubicon-legacy`: traces, the planner, and the decoders of payments and batches. The indexer's readers of old blocks.

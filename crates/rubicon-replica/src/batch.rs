@@ -216,10 +216,10 @@ mod tests {
             result.err().expect("the batch is invalid").0
         };
         assert_eq!(
-            get_error(vec![0x82, 0, 0x80, 0]),
+            get_error(vec![0x84, 0, 0x80, 0]),
             "batch has 4 bytes; the limit is 0"
         );
         assert!(get_error(payments.repeat(2000)).ends_with("the limit is 1048576"));
-        assert!(get_error([&[0x82, 1, 0], &payments[..]].concat()).ends_with("not final here"));
+        assert!(get_error([&[0x84, 1, 0], &payments[..]].concat()).ends_with("not final here"));
     }
 }
