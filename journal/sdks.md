@@ -50,3 +50,23 @@ Python's event loop takes about 80 µs per payment here, so its limit is about 1
 A wrong guess: I expected two processes on one account to supersede most of each other's payments. Their CPU per payment rose little, and together they paid about as fast as one process with one sender (6,300 and 7,300/s).
 
 **Tests.** With the resend of a stored payment replaced by a new signature, the kill and shared-store tests fail in both SDKs. So do the tests of capacity, conflicts and fee changes without their rules.
+
+## Second reading
+
+A reader who did not write the SDKs traced both pipelines, stores, streams and encoders, and compared the address decoders with `address.rs`.
+
+| Question | Finding |
+|---|---|
+| Can a key get a second payment while the first can run? | No path found. Only the gateway's `expired` or `superseded` for the stored id replaces it. The client's clock only sets expiries. `refused`, `dropped`, `pruned` and a fee change resend or stay undecided |
+| Is a commit durable? | Under `strace`, `libsql` synced the directory when it created the WAL, and the WAL before each commit returned. Python's settings are the same, and were only read. No power loss was tested |
+| Does JavaScript round? | No. Amounts and fees are `bigint`, a number from 2^53 on is an error, and a counter of 2^63 - 5 survived the store |
+| Do keys survive the JSON that carries them to SQLite? | Yes, in TypeScript: 13 keys such as `007`, `null`, `["a"]` and a byte order mark stayed distinct |
+| Do the decoders differ from Rust's? | None found in case, padding, length or checksum variant |
+
+It found three faults in the validation of orders. Each has a test that failed before its fix.
+
+- Python's `SetKeys` accepted one key in both cases, and TypeScript a sparse array of transfers. Both stored a `malformed` payment. The gateway cannot decode that, so it never calls it expired:
+  `cancel` timed out, and the key stayed undecided for ever. **An encoder must refuse whatever the chain cannot decode.** Payments refused as `unsafe_address` or `bad_signature` could be cancelled.
+- TypeScript signed U+FFFD for a lone surrogate in `reference`, so distinct references had one digest.
+
+Two limits remain. A key that is `pruned` stays undecided until an indexer has its block, even for `cancel`. `delete_decided_keys` fails, and must be called again, if another process holds the lock for 250 ms.

@@ -203,7 +203,9 @@ class SetKeys(BaseAction):
         return cls(value["keys"], value["threshold"])
 
     def check_fields(self) -> None:
-        if not 1 <= self.threshold <= len(set(self.keys)) == len(self.keys) <= MAX_KEYS:
+        # A key has a lower-case and an upper-case address.
+        distinct_count = len(set(map(decode_address, self.keys)))
+        if not 1 <= self.threshold <= distinct_count == len(self.keys) <= MAX_KEYS:
             raise ValueError(
                 f"threshold is {self.threshold} and keys are {self.keys}; "
                 f"expected up to {MAX_KEYS} distinct keys, and a threshold from 1 to their count"

@@ -137,6 +137,7 @@ def test_invalid_orders_store_nothing(devnet: Devnet, payer: Payer) -> None:
         (order._replace(action=[(recipient, 0)]), "amount is 0"),
         (order._replace(action=Burn(2**64)), "amount is 1844"),
         (order._replace(action=SetKeys([recipient], 2)), "threshold is 2"),
+        (order._replace(action=SetKeys([recipient, recipient.upper()], 1)), "distinct keys"),
         (order._replace(reference="é" * 33), "66 bytes"),
         (order._replace(max_fee=-1), "max_fee -1"),
     ]:

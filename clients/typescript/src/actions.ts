@@ -39,6 +39,9 @@ function joinBytes(head: number[], parts: Buffer[] = []): Buffer {
 export const ENCODERS = {
   transfers(transfers: readonly Transfer[]): EncodedAction {
     const count = Number(checkInteger("the count of transfers", transfers.length, 1, 255));
+    // `flatMap` skips the holes of a sparse array, which `count` includes.
+    const index = transfers.findIndex((transfer) => !transfer);
+    if (index >= 0) throw new RangeError(`transfers[${index}] is missing; expected { to, amount }`);
     return { bytes: joinBytes([0, count], transfers.flatMap(encodeTransfer)), feeCount: count };
   },
   close(value: true): EncodedAction {

@@ -35,11 +35,21 @@ export function checkIdempotencyKey(key: string): void {
   }
 }
 
+function encodeReference(reference: string | Uint8Array): Buffer {
+  // UTF-8 encoding replaces every lone surrogate by U+FFFD, so distinct references would be equal.
+  if (typeof reference === "string" && !reference.isWellFormed()) {
+    const text = JSON.stringify(reference).slice(0, 300);
+    throw new RangeError(`reference is ${text}; expected a string without lone surrogates`);
+  }
+  const bytes = reference.length === 0 ? NO_BYTES : Buffer.from(reference);
+  checkInteger("the byte count of reference", bytes.length, 0, MAX_REFERENCE_BYTES);
+  return bytes;
+}
+
 export function encodeOrder(order: Order): EncodedOrder {
   const { signer } = order;
   const action = encodeAction(order.action);
-  const reference = order.reference ? Buffer.from(order.reference) : NO_BYTES;
-  checkInteger("the byte count of reference", reference.length, 0, MAX_REFERENCE_BYTES);
+  const reference = encodeReference(order.reference ?? "");
   const maxFee = order.maxFee === undefined ? undefined : checkInteger("maxFee", order.maxFee, 0);
   const template = encodeContent({
     sender: signer.sender,

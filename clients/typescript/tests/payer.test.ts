@@ -178,6 +178,19 @@ test("invalid orders store nothing", async (context) => {
   await assert.rejects(payer.pay(order), /closed/);
 });
 
+const INVALID_CHANGES: [string, Partial<Order>, RegExp][] = [
+  ["a sparse array of transfers", { action: { transfers: Array(2) } }, /transfers\[0\]/],
+  ["a reference with a lone surrogate", { reference: "a😀".slice(0, 2) }, /reference is/],
+];
+for (const [description, change, message] of INVALID_CHANGES) {
+  test(`${description} stores nothing`, async (context) => {
+    const payer = await openPayer(context);
+    const order = createOrder("key", await devnet.readSigner(10), createAddress(), 1);
+    await assert.rejects(payer.pay({ ...order, ...change }), message);
+    assert.equal((await payer.pay(order)).status, "settled");
+  });
+}
+
 test("foreign files and chains are refused", async (context) => {
   const [storePath, shopPath] = [createStorePath(), createStorePath()];
   await openPayer(context, storePath);
