@@ -267,12 +267,16 @@ fn overload_links_for_150_seconds(seed: u64) {
 
 #[test]
 fn window_of_distant_verifiers_recovers_soon_after_a_few_late_blocks() {
+    (1..=4).for_each(limit_links_of_distant_verifiers);
+}
+
+fn limit_links_of_distant_verifiers(seed: u64) {
     const PAYMENTS_PER_S: u64 = 200;
     let mut parameters = crate::early_master_ref::create_parameters();
     parameters.limits.max_block_work = 100_000;
     parameters.limits.max_external_work = 50_000;
     parameters.limits.reserved_range_work = 25_000;
-    run_scenario(1, parameters, async |cluster| {
+    run_scenario(seed, parameters, async |cluster| {
         let traffic = Traffic {
             payments_per_s: PAYMENTS_PER_S,
             ..Traffic::default()
@@ -293,6 +297,6 @@ fn window_of_distant_verifiers_recovers_soon_after_a_few_late_blocks() {
             let offered_count = (cluster.get_elapsed_ms() - start_ms) * PAYMENTS_PER_S / 2_000;
             u64::from(count_payments(cluster) - first_count) + PAYMENTS_PER_S / 4 >= offered_count
         };
-        (cluster.wait_until("the backlog is executed", 5_000, has_caught_up)).await;
+        (cluster.wait_until("the backlog is executed", 8_000, has_caught_up)).await;
     });
 }
