@@ -144,6 +144,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 |---|---|
 | [Simulation](simulation.md) | A seeded run of a whole cluster |
 | [SDK in simulation](sdk-in-simulation.md) | Running the real client code under simulated faults |
+| [Seeds with sites](seeds-with-sites.md) | 1,323 new seeds after the changes for version 5, and one wrong check |
 | [Audit](audit.md) | A streaming check of a run that splits by shard |
 | [Independent check](independent-check.md) | A checker written from the documents alone |
 | [Residual risks review](residual-risks-review.md) | Why each residual risk stays |

@@ -37,6 +37,7 @@ struct HistoryState {
     digest: Hash,
     /// Nodes whose consensus payloads have been altered.
     byzantine_nodes: BTreeSet<NodeId>,
+    corrupted_shard_data_counts: BTreeMap<NodeId, u64>,
     /// Nodes that have lost synced data.
     nodes_with_data_loss: BTreeSet<NodeId>,
     /// The views whose votes a device rollback has erased. Their validators cannot detect that.
@@ -120,6 +121,15 @@ impl History {
         if channel <= Channel::Epoch {
             self.0.lock().byzantine_nodes.insert(origin);
         }
+        if channel == Channel::ShardData {
+            *(self.0.lock().corrupted_shard_data_counts.entry(origin)).or_default() += 1;
+        }
+    }
+
+    /// How many of `origin`'s payloads on [`Channel::ShardData`] were corrupted.
+    pub(crate) fn count_corrupted_shard_data(&self, origin: NodeId) -> u64 {
+        let counts = &self.0.lock().corrupted_shard_data_counts;
+        counts.get(&origin).copied().unwrap_or(0)
     }
 
     pub(crate) fn allow_conflicting_votes(&self, id: NodeId) {

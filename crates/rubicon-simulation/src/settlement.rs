@@ -74,7 +74,9 @@ impl Cluster {
 
     /// Returns the logical times of the bounced credits, and a master height at which they are final.
     async fn fetch_bounces(&self, query: &CreditQuery) -> Option<(Vec<u64>, u64)> {
-        let admission = self.choose_admission(query.shard)?;
+        let collator = self.choose_item(&self.chain.list_collators(query.shard));
+        let admission = (self.get_node(collator)?.admissions).find_admission(query.shard)?;
+        let corrupted_count = self.history.count_corrupted_shard_data(collator);
         let call = admission.prove_settlement(query.set.clone());
         match self.runtime.timeout(PROOF_TIMEOUT, call).await? {
             Ok(evidence) => {
@@ -83,6 +85,8 @@ impl Cluster {
                     .expect("the server is honest");
                 Some((bounced_lts, evidence.block.master_height()))
             }
+            // A corrupted request can name data that no peer has, so the query is repeated.
+            Err(_) if self.history.count_corrupted_shard_data(collator) > corrupted_count => None,
             Err(EvidenceError::Pruned(_)) => {
                 let proof = self.search_history(query)?;
                 let check = can_serve_proof(&admission, &proof);

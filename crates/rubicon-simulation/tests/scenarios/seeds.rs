@@ -24,3 +24,9 @@ fn seeds_that_once_failed_pass() {
         run_seed(seed);
     }
 }
+
+/// A Byzantine collator's corrupted request made it report a readable block as pruned.
+#[test]
+fn settlement_query_is_repeated_after_a_corrupted_request() {
+    run_seed(800_300);
+}
