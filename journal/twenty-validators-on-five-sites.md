@@ -85,3 +85,21 @@ That table has one seed, and overstates the gain. Once version 5's formats had l
 | By the time of storage | 5.8, 4.0, 1.9, 1.3 | 4.6, 1.6, 5.8, 5.8 |
 
 The change halves the worst case, and two of eight runs are slower. The test now runs the four seeds with a limit of 8 s, which the old rule misses. The change has not run on real machines.
+
+## The same world on one machine
+
+`world.toml` on 32 cores of an AMD EPYC without AVX-512 IFMA, with three alternated runs of each commit. 7a04acf4 has the bench's sites, and none of the changes to finality.
+The load is 20,000 payments/s. Every audit was clean.
+
+| p99 of retail payments in ms, median (range) | 7a04acf4 | a97c7392 |
+|---|---|---|
+| Steady | 2,645 (2,641 to 2,749) | 2,097 (1,971 to 2,221) |
+| While a site fails | 9,263 (8,663 to 15,375) | 3,667 (3,639 to 3,701) |
+| With the site down | 6,295 (5,687 to 9,967) | 1,781 (1,774 to 1,787) |
+| While it returns | 10,159 (9,847 to 11,191) | 2,785 (2,557 to 2,791) |
+| Afterwards | 6,267 (6,011 to 7,111) | 2,269 (2,185 to 2,399) |
+| Longest gap in finality | 6,863 (6,430 to 9,078) | 2,607 (2,553 to 2,635) |
+| Refused payments | 759 (731 to 778) | 0 |
+| CPU time of the host, s | 3,371 (3,364 to 3,607) | 2,930 (2,920 to 2,999) |
+
+The steady phase is slower than the phase with a site down, and than the warm-up (1,718 ms). The cause is not established.

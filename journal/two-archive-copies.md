@@ -31,3 +31,9 @@ The two copies cut their objects at different heights, so equal names have diffe
 A copy that is down stops pruning. In the first version a full disk then stopped payments, as with one copy, so the loss of either archiver's site could stop the chain.
 Now a replica with under three budgets free prunes what the leading copy has, at the price of one copy for that period. It goes on until the other copy has caught up:
 returning to the lower acknowledgement whenever pruning has freed space would look like a rolled-back archive.
+
+## An empty copy was ready
+
+The test of an added copy failed twice under `cargo test`, after two passes under nextest: the copy was ready, and an export then found nothing in it.
+An empty copy counted as that of a new chain while the tip was unknown and it had fetched at most 8 blocks. An operator who then replaced the first disk could have lost history.
+A copy is now unready until its first write, which costs a new chain's archivers up to 5 s. The health that validators wait for is unchanged.

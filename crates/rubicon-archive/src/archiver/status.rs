@@ -72,6 +72,10 @@ impl Status {
         {
             return Err("the archive is empty, and no validator has answered".into());
         }
+        // An old chain looks new while `tip_height` is unknown and the first blocks are fetched.
+        if self.has_other_copy && self.get_archived_height() == 0 {
+            return Err("this copy has not written a block yet".into());
+        }
         let lost_end_height = self.skipped_end_height.max(self.get_lost_end_height());
         let mut shards = (self.progress.iter()).flat_map(ArchiveProgress::iter_unrestorable_shards);
         match shards.next().or(self.due_snapshots.first().copied()) {
@@ -221,5 +225,20 @@ mod tests {
             (status.count_lost_heights(), status.get_lost_end_height()),
             (10, 40)
         );
+    }
+
+    #[test]
+    fn empty_copy_is_unready_before_it_knows_the_tip() {
+        let mut status = Status {
+            progress: Some(ArchiveProgress::default()),
+            fetched_height: 1,
+            ..Status::new(true)
+        };
+        assert_eq!(
+            status.check_readiness(),
+            Err("this copy has not written a block yet".into())
+        );
+        status.progress.as_mut().unwrap().master_height = 1;
+        assert_eq!(status.check_readiness(), Ok(()));
     }
 }
