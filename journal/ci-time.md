@@ -16,3 +16,18 @@ The Python checks still run one after the other. Each starts clusters, and two a
 
 The one run with these changes took 101 minutes of CPU time up to the end of the Rust tests. Its wall time, 25 minutes, reflects the load.
 The first change alone saves about 340 s, which should bring an idle run to about 12 minutes. The explorer's newer browser tests add up to 2 more where Chromium is installed. An idle run has not been measured.
+
+## With version 5
+
+Each figure is one run on 32 cores. Other work kept the load between 10 and 50.
+
+| Step | Seconds |
+|---|---|
+| From an edited constant in `rubicon-shard` to the result of that crate's 129 tests | 13 |
+| `--profile fast`: 1,496 tests, 32 at a time, after the build | 69 |
+| The command line's 155 tests in their one executable, with `cargo test` | 89 |
+| `.ci/run` with built dependencies: clippy, documentation, the tests' build | 43, 31, 140 |
+| Its 1,651 tests, 16 at a time | 282 |
+| Its checks of the Python SDK, the TypeScript SDK and `checks/` | 182, 51, 85 |
+
+The time from an edit to a result was not measured before the command line's 26 test executables were merged.
