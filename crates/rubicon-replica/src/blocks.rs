@@ -18,6 +18,7 @@ use crate::{
     process::Process,
     protocol::ProvenSlice,
     shard_log::ShardLog,
+    snapshot_transfer::SnapshotTransfer,
 };
 
 /// How long to look for an old master block or an old block's slices.
@@ -63,6 +64,7 @@ pub(crate) struct BlockStore<A: Application> {
     pub cache: BlockCache<A>,
     pub log: ShardLog,
     pub codec: BatchCodec,
+    pub transfer: SnapshotTransfer,
 }
 
 impl<A: Application> std::ops::Deref for BlockStore<A> {
@@ -89,6 +91,7 @@ impl<A: Application> BlockStore<A> {
             cache: BlockCache::new(process.is_verifier()),
             log: ShardLog::new(process.store.clone(), id, records),
             codec: BatchCodec::new(process.chain_id, directory),
+            transfer: SnapshotTransfer::default(),
             context: ShardContext::new(process, id),
         }
     }

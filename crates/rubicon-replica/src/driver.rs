@@ -32,7 +32,8 @@ use crate::{
     recovery,
     shard_log::MAX_UNWRITTEN_BYTES,
     signatures::SignatureChecks,
-    snapshot::{self, Snapshots},
+    snapshot::Snapshots,
+    state_sync,
 };
 
 const MAILBOX_CAPACITY: usize = 128;
@@ -395,7 +396,7 @@ impl<A: Application> Driver<A> {
             Action::InstallSnapshot => {
                 let snapshots = self.snapshots.clone();
                 self.start_job(|_| async move {
-                    Event::StateReplaced(snapshot::sync_from_peers(&snapshots).await)
+                    Event::StateReplaced(state_sync::sync_from_peers(&snapshots).await)
                 })
             }
             Action::ListFinalBlocks {

@@ -5,7 +5,7 @@
 //!
 //! | Module | Task |
 //! |---|---|
-//! | `driver` | Runs the state machine, and its actions in `chain`, `fetch`, `signatures`, `snapshot` and `recovery` |
+//! | `driver` | Runs the state machine, and its actions in `chain`, `fetch`, `signatures`, `state_sync` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
 //!
@@ -66,6 +66,8 @@ mod shard_log;
 mod signatures;
 mod slices;
 mod snapshot;
+mod snapshot_transfer;
+mod state_sync;
 mod uplink;
 
 pub use archive_provider::start_archive_provider;

@@ -28,7 +28,8 @@ use crate::{
         MAX_REQUESTED_SLICES, Request, Response,
     },
     service::{Busy, RETRY_AFTER_MS, ServiceSlot},
-    snapshot::{self, Snapshots},
+    snapshot::Snapshots,
+    state_sync,
 };
 
 /// A requester can learn of finality before this process does. Its request waits this long.
@@ -161,7 +162,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 let read_chunk = async {
                     let snapshots = self.shards.get(&shard).ok_or(Failure::Absent)?;
                     self.acquire_slot().await?;
-                    let chunk = snapshot::serve_chunk(snapshots, self.peer, height, offset);
+                    let chunk = state_sync::serve_chunk(snapshots, self.peer, height, offset);
                     chunk.await.ok_or(Failure::Absent)
                 };
                 encode_response(read_chunk.await)

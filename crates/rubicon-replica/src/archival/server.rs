@@ -19,7 +19,8 @@ use crate::{
     protocol::BlockBody,
     server::FINALITY_TIMEOUT_MS,
     service::ServiceSlot,
-    snapshot::{self, Snapshots},
+    snapshot::Snapshots,
+    state_sync,
 };
 
 const MAX_REQUESTS_PER_PEER: usize = 1024;
@@ -137,7 +138,7 @@ async fn answer_request<'a>(
         } => {
             let read_chunk = async {
                 *slot = Some(process.service.acquire_slot(peer).await.ok()?);
-                snapshot::serve_chunk(shards.get(&shard)?, peer, height, offset).await
+                state_sync::serve_chunk(shards.get(&shard)?, peer, height, offset).await
             };
             encode_response(process, read_chunk.await.map(Answer::Found))
         }
