@@ -4,8 +4,11 @@ mod codec;
 pub mod credential;
 mod durable_file;
 mod entry;
+pub mod entry_id;
 mod error;
 pub mod evidence;
+#[cfg(feature = "payments")]
+pub mod executed_entry;
 mod framing;
 mod key_file;
 mod locator;

@@ -1,18 +1,14 @@
-//! Statement cursors and entry ids. They are the same on every indexer and after a rebuild.
-//!
-//! ```text
-//! cursor    = location:u64 epoch:u32 master_height:u64 block_hash[..8]
-//! entry id  = shard:u8 cursor
-//! ```
-//!
-//! Integers are big-endian. A recovery can reuse heights, and a fork can do so within one epoch, so
-//! a cursor identifies its block. Up to version 0.4.0 a cursor was only the location. Entries from
-//! before protocol version 3 keep that form in their ids, because consumers deduplicate by id.
+//! Creates and resolves statement cursors, whose format [`rubicon_api::entry_id`] defines.
 
 use std::time::Duration;
 
-use bytes::{Buf, BufMut, Bytes};
-use rubicon_api::{ClientError, Code, ResumePoint, parse_field, proto::GetStatementRequest};
+use bytes::{Buf, Bytes};
+use rubicon_api::{
+    ClientError, Code, ResumePoint,
+    entry_id::{BlockIdentity, CURSOR_BYTES, LOCATION_BYTES},
+    parse_field,
+    proto::GetStatementRequest,
+};
 use rubicon_master::FinalityVerifier;
 use rubicon_types::{Address, ShardId, StartReason, TICK_MS};
 
@@ -26,11 +22,6 @@ use crate::{
     tip::Tip,
 };
 
-const LOCATION_BYTES: usize = 8;
-const HASH_BYTES: usize = 8;
-const CURSOR_BYTES: usize = LOCATION_BYTES + 4 + 8 + HASH_BYTES;
-/// The first protocol version whose entry ids contain a whole cursor.
-const FULL_ID_PROTOCOL_VERSION: u32 = 3;
 /// How far the indexer's clock may be behind the chain.
 const CLOCK_TOLERANCE_MS: u64 = 2000;
 const CURSOR_TIMEOUT: Duration = Duration::from_secs(4);
@@ -91,31 +82,23 @@ impl Reader<'_> {
         Err(ClientError::from(self.find_resume_point(shard, epoch)?).into())
     }
 
+    fn identify_block(&mut self, shard: ShardId, height: u64) -> Result<BlockIdentity> {
+        let block = self.get_block(shard, height)?.id;
+        let row: BlockRow = self.read_part(block, BlockPart::Header)?;
+        Ok(BlockIdentity::new(&row.head.header, block.master_height))
+    }
+
     /// The cursor after the message at `location`, whose block must be stored.
     pub fn create_cursor(&mut self, shard: ShardId, location: Location) -> Result<Bytes> {
-        let block = self.get_block(shard, location.height())?.id;
-        let header = self
-            .read_part::<BlockRow>(block, BlockPart::Header)?
-            .head
-            .header;
-        let mut cursor = Vec::with_capacity(CURSOR_BYTES);
-        cursor.put_u64(location.0);
-        cursor.put_u32(header.epoch);
-        cursor.put_u64(block.master_height);
-        cursor.put_slice(&header.hash().0[..HASH_BYTES]);
-        Ok(cursor.into())
+        let block = self.identify_block(shard, location.height())?;
+        Ok(block.encode_cursor(location.ordinal()))
     }
 
     pub fn create_entry_id(&mut self, shard: ShardId, location: Location) -> Result<Bytes> {
-        let mut cursor = self.create_cursor(shard, location)?;
-        let epoch = self
-            .get_verifier()
-            .get_epoch(cursor.slice(LOCATION_BYTES..).get_u32());
-        let epoch = epoch.ok_or_else(|| describe_delay("the epoch of an indexed block"))?;
-        if epoch.config.protocol_version < FULL_ID_PROTOCOL_VERSION {
-            cursor.truncate(LOCATION_BYTES);
-        }
-        Ok([&[shard.0], &cursor[..]].concat().into())
+        let block = self.identify_block(shard, location.height())?;
+        let epoch = (self.get_verifier().get_epoch(block.epoch))
+            .ok_or_else(|| describe_delay("the epoch of an indexed block"))?;
+        Ok(block.encode_entry_id(location.ordinal(), epoch.config.protocol_version))
     }
 
     /// The location of `cursor`, unless that is empty.

@@ -1,8 +1,8 @@
 //! Turns one block's trace into rows.
 
 use borsh::BorshSerialize;
-use rubicon_api::proto::EntryKind;
-use rubicon_ledger::{Counter, ExecutedMessage, Outcome, Transfer, TransferKind};
+use rubicon_api::{executed_entry::get_charge, proto::EntryKind};
+use rubicon_ledger::{Counter, ExecutedMessage, Outcome, Transfer};
 use rubicon_types::{
     Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
     encode,
@@ -168,7 +168,7 @@ impl BlockWriter<'_, '_> {
             &self.traced.trace.header,
             &self.traced.block.payments()[input_index],
         );
-        let charge = legacy::get_charge(self.traced.genesis_fee, header, message, payment);
+        let charge = get_charge(self.traced.genesis_fee, header, message, payment);
         if outcome.consumes_sequence() {
             let executed = ExecutedMessage::Payment {
                 payment,
@@ -216,11 +216,7 @@ impl BlockWriter<'_, '_> {
             Some(emitted) => Some((emitted.destination, decode(emitted)?.amount)),
             None => None,
         };
-        let kind = match (transfer.kind, transfer.hops) {
-            (TransferKind::Bounce, _) => EntryKind::Bounce,
-            (TransferKind::Credit, 0) => EntryKind::Credit,
-            (TransferKind::Credit, _) => EntryKind::Forward,
-        };
+        let kind = EntryKind::from(&transfer);
         let id = &transfer.payment_id;
         let reference = match kind {
             EntryKind::Credit => Some(self.traced.inbound.get_reference(key, id).to_vec()),

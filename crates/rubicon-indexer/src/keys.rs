@@ -28,6 +28,7 @@
 //! time, so compaction never rewrites them, and expired ones are dropped by whole files.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_api::entry_id::ORDINAL_BITS;
 use rubicon_ledger::Counter;
 use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
 
@@ -37,7 +38,6 @@ pub(crate) const TIP_DETAILS_KEY: [u8; 1] = [255];
 const BLOCK_TAG: u8 = 1;
 const PAYMENT_TAG: u8 = 2;
 pub(crate) const REFERENCE_TAG: u8 = 8;
-const ORDINAL_BITS: u32 = 24;
 pub(crate) const MAX_ORDINAL: u32 = (1 << ORDINAL_BITS) - 1;
 
 /// A message's height and ordinal within its shard. It sorts in execution order.

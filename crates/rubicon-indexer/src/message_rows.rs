@@ -5,12 +5,13 @@
     clippy::match_wildcard_for_single_variants
 )]
 
-use rubicon_ledger::{BalanceKind, Outcome, SignedPayment, Transfer, TransferKind};
+use rubicon_api::executed_entry::{get_charge, list_requested_amounts};
+use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{
     Address, BlockTrace, Genesis, Hash, Header, Message, TraceEvent, TracedSource,
 };
 
-use crate::{IndexerError, error::Result, inbound::Inbound, legacy, source::LoadedBlock};
+use crate::{IndexerError, error::Result, inbound::Inbound, source::LoadedBlock};
 
 /// The rows of one block, in execution order.
 pub struct BlockMessages {
@@ -63,8 +64,7 @@ pub(crate) fn list_messages(
         match message.source {
             TracedSource::External { input_index, .. } => {
                 let payment = &block.payments()[input_index as usize];
-                let charge =
-                    legacy::get_charge(genesis.config.fee, &trace.header, &message, payment);
+                let charge = get_charge(genesis.config.fee, &trace.header, &message, payment);
                 rows.extend(list_payment_rows(payment, outcome, charge.fee));
             }
             TracedSource::Internal {
@@ -93,16 +93,6 @@ pub(crate) fn list_messages(
         rows,
         is_complete,
     })
-}
-
-/// Each amount that the action of `payment` asks to move, with its recipient if it leaves the sender.
-pub(crate) fn list_requested_amounts(payment: &SignedPayment) -> Vec<(Option<Address>, u64)> {
-    let postings = payment.to_request().list_postings().into_iter();
-    let amounts = postings.filter_map(|posting| {
-        let recipient = (posting.kind == BalanceKind::InFlight).then_some(posting.account);
-        Some((recipient, posting.delta.try_into().ok()?))
-    });
-    amounts.collect()
 }
 
 fn list_payment_rows(

@@ -10,21 +10,20 @@ use std::ops::Range;
 use bytes::Bytes;
 use itertools::Itertools;
 use rubicon_api::{
-    Code, parse_field,
-    proto::{
-        EntryKind, EntryTransfer, GetStatementRequest, HistoryGap, LedgerEntry, StatementPage,
-    },
+    Code,
+    executed_entry::ExecutedTransfer,
+    parse_field,
+    proto::{GetStatementRequest, HistoryGap, LedgerEntry, StatementPage},
 };
-use rubicon_ledger::{ActionKind, ExecutedMessage, MAX_REFERENCE_BYTES, Outcome, get_fee_pool};
+use rubicon_ledger::{ExecutedMessage, MAX_REFERENCE_BYTES, get_fee_pool};
 use rubicon_types::{Address, ShardId};
 
 use crate::{
     IndexerError,
     error::Result,
     keys::{AccountIndex, Location},
-    message_rows::list_requested_amounts,
     reader::{Execution, Order, Reader},
-    rows::{MessageBody, StoredTransfer},
+    rows::MessageBody,
 };
 
 const DEFAULT_PAGE_LENGTH: u32 = 100;
@@ -238,25 +237,31 @@ impl Reader<'_> {
         let entry = match message.body {
             MessageBody::Transfer(transfer) => {
                 let change = (transfer.to_message(shard, *account)).compute_balance_change();
-                let mut entry = describe_transfer(transfer);
-                // A fee pool keeps nothing, and the amount of its entry includes the fees that it pays out.
-                if *account == get_fee_pool(shard) {
-                    entry.amount = entry.amount.max(entry.emitted_amount);
-                    entry.emitted_amount = entry.amount;
-                }
+                let mut entry = LedgerEntry::from(ExecutedTransfer {
+                    kind: transfer.kind.into(),
+                    payment_id: transfer.payment_id,
+                    sender: transfer.sender,
+                    amount: transfer.amount,
+                    emitted_amount: transfer.emitted.map_or(0, |(_, amount)| amount),
+                    outcome: transfer.outcome,
+                    lt: transfer.lt,
+                    is_on_fee_pool: *account == get_fee_pool(shard),
+                });
+                entry.reference = transfer.reference.into();
                 Some((entry, change))
             }
             MessageBody::Payment { .. } | MessageBody::Unverified => (self
                 .read_execution(shard, location)?)
             .filter(|execution| execution.row.outcome.consumes_sequence())
-            .map(|execution| {
+            .map(|Execution { row, payment, .. }| {
                 let executed = ExecutedMessage::Payment {
-                    payment: &execution.payment,
-                    outcome: execution.row.outcome,
-                    fee: execution.row.charge.fee,
+                    payment: &payment,
+                    outcome: row.outcome,
+                    fee: row.charge.fee,
                 };
-                let change = executed.compute_balance_change();
-                (describe_debit(execution), change)
+                let entry =
+                    LedgerEntry::from_payment(&payment, row.outcome, row.charge.fee, row.lt);
+                (entry, executed.compute_balance_change())
             }),
         };
         let id = self.create_entry_id(shard, location)?;
@@ -271,58 +276,4 @@ impl Reader<'_> {
         };
         Ok(entry.map(|(entry, change)| (add_location(entry), change)))
     }
-}
-
-fn describe_transfer(transfer: StoredTransfer) -> LedgerEntry {
-    LedgerEntry {
-        kind: transfer.kind.into(),
-        payment_id: Bytes::copy_from_slice(&transfer.payment_id.0),
-        counterparty: Bytes::copy_from_slice(&transfer.sender.0),
-        amount: transfer.amount,
-        emitted_amount: transfer.emitted.map_or(0, |(_, amount)| amount),
-        reference: transfer.reference.into(),
-        outcome: format_outcome(transfer.outcome),
-        logical_time: transfer.lt,
-        ..LedgerEntry::default()
-    }
-}
-
-/// A failed payment shows the amount that it asked for.
-fn describe_debit(Execution { row, payment, .. }: Execution) -> LedgerEntry {
-    let (mut transfers, mut total_amount) = (Vec::new(), 0u64);
-    for (recipient, amount) in list_requested_amounts(&payment) {
-        total_amount = total_amount.saturating_add(amount);
-        transfers.extend(recipient.map(|recipient| EntryTransfer {
-            recipient: Bytes::copy_from_slice(&recipient.0),
-            amount,
-        }));
-    }
-    let kind = match payment.action_kind() {
-        ActionKind::Mint => EntryKind::Mint,
-        ActionKind::Burn => EntryKind::Burn,
-        ActionKind::Transfers
-        | ActionKind::Close
-        | ActionKind::SetForwarding
-        | ActionKind::SetKeys => EntryKind::Debit,
-    };
-    let is_single = transfers.len() == 1;
-    let only_transfer = transfers.pop_if(|_| is_single);
-    LedgerEntry {
-        kind: kind.into(),
-        payment_id: Bytes::copy_from_slice(&payment.id().0),
-        counterparty: only_transfer.unwrap_or_default().recipient,
-        action: payment.action_kind().name().to_owned(),
-        transfers,
-        amount: total_amount,
-        fee: row.charge.fee,
-        reference: Bytes::copy_from_slice(payment.reference()),
-        outcome: format_outcome(row.outcome),
-        logical_time: row.lt,
-        ..LedgerEntry::default()
-    }
-}
-
-fn format_outcome(outcome: Outcome) -> String {
-    let name = serde_json::to_value(outcome).unwrap_or_default();
-    name.as_str().unwrap_or_default().to_owned()
 }

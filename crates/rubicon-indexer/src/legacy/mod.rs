@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use bytes::Bytes;
 pub(crate) use migration::{HISTORY_DIRECTORY, migrate_history};
 use rubicon_archive::ArchiveError;
-use rubicon_ledger::{Outcome, SignedPayment};
+use rubicon_ledger::SignedPayment;
 use rubicon_legacy::{
     self as legacy, PlanError,
     payments::{Account, Payments},
@@ -16,8 +16,8 @@ use rubicon_legacy::{
     view::{self, convert, to_old_header},
 };
 use rubicon_types::{
-    Address, BlockFormat, BlockTrace, Charge, DecodeError, EpochConfig, Genesis, Hash, Header,
-    OutcomeLeaf, ShardId, Slice, TracedMessage, merkle,
+    Address, BlockTrace, DecodeError, EpochConfig, Genesis, Hash, Header, OutcomeLeaf, ShardId,
+    Slice, merkle,
 };
 use tokio::task::spawn_blocking;
 
@@ -140,23 +140,6 @@ fn verify_imported_trace(
         &convert(header)?,
         bytes,
     )
-}
-
-/// What `message`, which is `payment`, took from its sender. Protocol version 1 recorded none of
-/// that, and charged the fee of the genesis only for an executed payment.
-pub(crate) fn get_charge(
-    genesis_fee: u64,
-    header: &Header,
-    message: &TracedMessage<'_>,
-    payment: &SignedPayment,
-) -> Charge {
-    if header.format != BlockFormat::V1 || message.outcome != u8::from(Outcome::Executed) {
-        return message.charge;
-    }
-    Charge {
-        fee: genesis_fee.saturating_mul(payment.recipients().len().max(1) as u64),
-        ..message.charge
-    }
 }
 
 /// The tree over `leaves` in a block of any format. It clears the fields to which `header` does not commit.
