@@ -28,5 +28,6 @@ A second `apply` also gave a validator that had lost its disk a complete store, 
 
 `applying_one_plan_twice_invalidates_dropped_receipts` failed once in 27 runs: the dropped receipt verified. The second run shows only by its outage, which needs a gap of 3 s.
 From the first stop to the second start, eight runs of the test took 2.4 to 7.3 s, most of them 3.2 s. That is the probable cause; the failed run's blocks were not kept.
-The test now waits for that gap, so it no longer covers the shorter one, which stays open. The fix is to record the first block of every restart epoch as an outage, whatever its gap.
-It changes the state hash, so it belongs in version 5 before its release.
+For a while the test waited for that gap, which hid the case. Version 5 now records the first block of every recovery as an outage, whatever its gap, and the wait is gone.
+`any_two_states_show_two_runs_of_one_recovery` has gaps of 700 and 2,000 ms, and failed before.
+The first blocks of an upgrade are part of its plan, so two runs of that still differ only by a gap of 3 s after the old release's last block.

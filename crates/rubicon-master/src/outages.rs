@@ -41,7 +41,7 @@ pub(crate) struct Resumption {
     pub time_ms: u64,
 }
 
-/// The latest blocks that came 3 s or more after their parents, oldest first.
+/// The latest blocks that came 3 s or more after their parents or are the first of a recovery, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Outages(pub(crate) Vec<Resumption>);
 

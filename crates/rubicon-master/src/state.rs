@@ -286,7 +286,8 @@ impl MasterState {
             // A recovery cancels the prepared epoch, whose number it has taken.
             Arc::make_mut(&mut next.handover).pending = None;
         }
-        if gap_ms >= MIN_OUTAGE_MS {
+        // One plan can be applied twice. Only the times of the epoch's first blocks tell those runs apart.
+        if gap_ms >= MIN_OUTAGE_MS || config.epoch != self.config.epoch {
             next.outages.record_resumption(block.height, block.time_ms);
         }
         let is_overloaded = self.has_many_late_shards(block.time_ms);

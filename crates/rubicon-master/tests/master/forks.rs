@@ -6,7 +6,7 @@ use proptest::prelude::*;
 use rubicon_master::{
     FinalityVerifier, ForkDetector, ForkEvidence, MAX_OUTAGES, MasterState, ProvenBlock,
 };
-use rubicon_types::{ApprovedEpochStart, EpochStart, Hash, StartReason, VoteScheme};
+use rubicon_types::{ApprovedEpochStart, BaseConfig, EpochStart, Hash, StartReason, VoteScheme};
 
 use crate::fixture::{START_MS, create_genesis, create_validator_key};
 
@@ -166,6 +166,29 @@ fn any_two_states_show_a_branch_that_resumed_after_an_outage() {
         }
         assert_eq!(detect_fork([original[9].clone(), branch[99].clone()]), None);
     }
+}
+
+/// recovery-13: both runs of one plan have the same epoch start, and neither has a gap of 3 s.
+#[test]
+fn any_two_states_show_two_runs_of_one_recovery() {
+    let backup = extend_chain(&[], &[600; 10]);
+    let parent = backup[9].state.as_ref().unwrap();
+    let mut config = BaseConfig::clone(&parent.config);
+    config.epoch += 1;
+    let config = Arc::new(config);
+    let [first_run, second_run] = [700, 2_000].map(|gap_ms| {
+        let time_ms = parent.time_ms + gap_ms;
+        let (_, mut state) = (parent.build_block(&config, time_ms, vec![], vec![])).unwrap();
+        for _ in 0..20 {
+            let time_ms = state.time_ms + 600;
+            (_, state) = (state.build_block(&config, time_ms, vec![], vec![])).unwrap();
+        }
+        state
+    });
+    let divergence = (first_run.outages).find_divergence(&second_run.outages, first_run.height);
+    assert_eq!(divergence, Some(parent.height + 1));
+    let outage_count = |state: &MasterState| state.outages.iter_resumptions().count();
+    assert_eq!(outage_count(&first_run), outage_count(parent) + 1);
 }
 
 #[test]

@@ -1,11 +1,6 @@
 //! Recoveries of a chain that has started another epoch since its backup.
 
-use std::{
-    fs,
-    path::Path,
-    process::Command,
-    time::{Duration, Instant},
-};
+use std::{fs, path::Path, process::Command};
 
 use rubicon_deploy::{AdminClient, ChainSpec, RoleKind};
 use rubicon_types::ShardId;
@@ -18,9 +13,6 @@ use super::{
     loss::archive_payment,
 };
 use crate::common::{TIMEOUT, parse_json};
-
-/// The 3 s from which the master chain records a stop as an outage, and a tick for rounding.
-const MIN_STOP_DURATION: Duration = Duration::from_millis(3_600);
 
 /// Stops `chain`, and runs a shell script with the directories `$CHAIN` and `$BACKUP`.
 fn run_script(chain: &Chain, backup_directory: &Path, script: &str) {
@@ -38,7 +30,6 @@ fn run_script(chain: &Chain, backup_directory: &Path, script: &str) {
 fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Chain {
     let (chain, payer, payee) = start_chain(22);
     chain.supervisor().stop_all().unwrap();
-    let stopped_at = Instant::now();
     for command in commands_before_backup {
         chain.run_command(command);
     }
@@ -54,9 +45,6 @@ fn recover_twice(commands_before_backup: &[&str], recovery_command: &str) -> Cha
         r#"rm -r "${CHAIN:?}"/* && cp -a "$BACKUP"/* "$CHAIN""#,
     );
     chain.run_command(recovery_command);
-    wait_until("the stop counts as an outage", || {
-        stopped_at.elapsed() >= MIN_STOP_DURATION
-    });
     chain.start_all();
     chain.assert_credits(payee, &[1]);
     chain.verify_receipt(&receipt);
