@@ -102,6 +102,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | Entry | Subject |
 |---|---|
 | [Actions and postings](actions.md) | One module per action, and one derivation of amounts |
+| [Review of changed assertions](review-of-changed-assertions.md) | Which tests of the groundwork became weaker |
 | [A disk-backed store](disk-backed-store.md) | QMDB costs three to four times the budget |
 | [Account extensions](account-extensions.md) | A plain part, tagged extensions and named counters |
 | [Opening accounts](opening-accounts.md) | A Jacobi symbol for new addresses, and their work |
