@@ -3,7 +3,7 @@
 //! | Module | Job |
 //! |---|---|
 //! | `writer`, `buffer` | Append new blocks, and move the marker |
-//! | `scrubber` | Reads stored blocks back, and refills missing or damaged ones |
+//! | `scrubber`, `scrub_pacing` | Read stored blocks back, and refill missing or damaged ones |
 //! | `other_copies` | Refills the blocks that the replicas have pruned |
 //! | `migration_gaps` | Tells a loss from a block that release 0.3.0 had pruned |
 //! | `recoveries` | Hides the archived blocks that a recovery has abandoned |
@@ -17,6 +17,7 @@ mod buffer;
 mod migration_gaps;
 mod other_copies;
 mod recoveries;
+mod scrub_pacing;
 mod scrubber;
 mod status;
 mod witness;
@@ -38,7 +39,8 @@ use crate::{
     protocol::{ArchiveProgress, ArchiverReport, ShardProgress},
     remote::serve_objects,
 };
-use scrubber::{Scope, scrub_archive};
+use scrub_pacing::Scope;
+use scrubber::scrub_archive;
 use status::Status;
 use writer::EpochWriter;
 
@@ -113,7 +115,10 @@ impl<A: Application> Archiver<A> {
             match history.follow_members().await {}
         });
         let missing = (archiver.status.borrow().has_other_copy).then_some(Scope::Missing);
-        for scope in [Scope::Held, Scope::Pruned].into_iter().chain(missing) {
+        for scope in [Scope::Held, Scope::Pruned, Scope::Snapshots]
+            .into_iter()
+            .chain(missing)
+        {
             runtime.spawn("archive_scrubber", scrub_archive(archiver.clone(), scope));
         }
         archiver

@@ -2,7 +2,8 @@
 //!
 //! Two scrubbers run, so that a long pass over old blocks cannot delay the check of those that the
 //! replicas still hold. They check checksums and headers; readers verify the rest. If the archive has
-//! another copy, a third one searches that for the blocks which are known to be missing.
+//! another copy, a third one searches that for the blocks which are known to be missing. Snapshots have
+//! a scrubber of their own, because they can be far larger than the blocks that the replicas hold.
 
 use std::{
     collections::BTreeMap,
@@ -13,12 +14,13 @@ use std::{
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use rubicon_engine::Application;
-use rubicon_types::{Header, ShardId, TICK_MS};
+use rubicon_types::{Header, ShardId};
 
 use super::{
     Archiver, POLL_INTERVAL,
     migration_gaps::MigrationGaps,
     other_copies::OtherCopies,
+    scrub_pacing::{Pacer, Scope},
     status::{Status, push_range},
     writer::BlockWriter,
 };
@@ -35,49 +37,15 @@ use crate::{
 
 /// What checking one master block costs, in bytes read.
 const MASTER_BLOCK_COST_BYTES: u64 = 4 << 10;
-/// A pass sleeps once per this many bytes.
-const PACING_BYTES: u64 = 1 << 20;
 /// Fetched blocks are written once they reach this size, or span this many master blocks.
 const MAX_REFILL_BYTES: usize = 32 << 20;
 const MAX_REFILL_HEIGHTS: u64 = 128;
+/// Hides the latency of an object store.
+const MAX_CONCURRENT_READS: usize = 16;
 /// Bounds the memory for objects from another copy.
 const MAX_CONCURRENT_COPIES: usize = 8;
 /// After this many consecutive failures of one operation, the archiver is not ready.
 const MIN_REPORTED_FAILURES: u32 = 3;
-
-/// The master heights that one scrubber checks.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Scope {
-    /// Those that a validator still holds.
-    Held,
-    /// The lower ones.
-    Pruned,
-    /// Those that neither this copy nor the replicas have.
-    Missing,
-}
-
-impl Scope {
-    fn get_bytes_per_s(self) -> u64 {
-        match self {
-            Self::Held => 64 << 20,
-            Self::Pruned => 8 << 20,
-            Self::Missing => 256 << 20,
-        }
-    }
-
-    /// The pause after a pass that read `byte_count` bytes for `height_count` master blocks. It
-    /// bounds the average read rate, unless a block could then be pruned before its first check.
-    fn compute_pause(self, byte_count: u64, height_count: u64) -> Duration {
-        Duration::from_secs(match self {
-            Self::Held => (byte_count >> 20)
-                .min(height_count * TICK_MS / 1000 / 4)
-                .max(10),
-            Self::Pruned => (byte_count >> 16).clamp(60, 24 * 3600),
-            // The next pass starts earlier if another block is missing.
-            Self::Missing => (byte_count >> 16).clamp(60, 24 * 3600),
-        })
-    }
-}
 
 /// Repeats passes over `scope` until the archiver stops.
 pub(super) async fn scrub_archive<A: Application>(archiver: Archiver<A>, scope: Scope) {
@@ -155,7 +123,7 @@ struct Pass<'a, A> {
     migration_gaps: MigrationGaps,
     /// The heights of each shard's blocks that were checked.
     shard_heights: BTreeMap<ShardId, RangeInclusive<u64>>,
-    byte_count: u64,
+    pacer: Pacer,
 }
 
 impl<'a, A: Application> Pass<'a, A> {
@@ -170,7 +138,7 @@ impl<'a, A: Application> Pass<'a, A> {
             lost_heights: Vec::new(),
             migration_gaps: MigrationGaps::default(),
             shard_heights: BTreeMap::new(),
-            byte_count: 0,
+            pacer: Pacer::new(scope, archiver.runtime.monotonic_us()),
         }
     }
 
@@ -183,6 +151,10 @@ impl<'a, A: Application> Pass<'a, A> {
         let heights = match self.scope {
             Scope::Held => find_held_height().await..end_height,
             Scope::Pruned => 1..find_held_height().await,
+            Scope::Snapshots => {
+                self.check_snapshots().await?;
+                return Ok(self.scope.compute_pause(self.pacer.byte_count, 0));
+            }
             Scope::Missing => {
                 let span = status.borrow().get_lost_span();
                 span.start.min(end_height)..span.end.min(end_height)
@@ -248,9 +220,8 @@ impl<'a, A: Application> Pass<'a, A> {
             self.reader
                 .write_epoch_starts(self.progress.master_height)
                 .await?;
-            self.check_snapshots().await?;
         }
-        Ok((self.scope).compute_pause(self.byte_count, heights.end - heights.start))
+        Ok((self.scope).compute_pause(self.pacer.byte_count, heights.end - heights.start))
     }
 
     async fn lacks_opening_state(&self) -> Result<bool> {
@@ -312,7 +283,7 @@ impl<'a, A: Application> Pass<'a, A> {
         if stored.is_err() && self.other_copies.copy_master_block(height).await {
             stored = self.retry_read(read).await;
         }
-        let headers = match stored {
+        let mut headers = match stored {
             Ok((block, _)) => block.headers,
             Err(absence) => {
                 let gap_end = (self.migration_gaps.find_common_end(height))
@@ -350,12 +321,14 @@ impl<'a, A: Application> Pass<'a, A> {
         if self.scope != Scope::Held && self.archiver.status.borrow().has_other_copy {
             self.copy_shard_blocks(&headers).await;
         }
+        headers.retain(|header| self.archiver.shards.contains(header.shard) && !is_idle(header));
+        let read_block = |header| self.retry_read(move || reader.read_encoded_block(header));
+        let reads = stream::iter(Vec::from_iter(headers.iter().map(read_block)));
+        let blocks: Vec<_> = reads.buffered(MAX_CONCURRENT_READS).collect().await;
+        let byte_count: usize = blocks.iter().flatten().map(Bytes::len).sum();
         let mut incomplete_shards = Vec::new();
-        for header in &headers {
-            if self.archiver.shards.contains(header.shard)
-                && !is_idle(header)
-                && !self.check_shard_block(height, header).await
-            {
+        for (header, block) in headers.iter().zip(blocks) {
+            if !self.check_shard_block(height, header, block).await {
                 incomplete_shards.push(header.shard);
             }
         }
@@ -364,7 +337,8 @@ impl<'a, A: Application> Pass<'a, A> {
                 self.migration_gaps.record_found_height(shard, height);
             }
         }
-        self.pace_reads(MASTER_BLOCK_COST_BYTES).await;
+        self.pace_reads(MASTER_BLOCK_COST_BYTES + byte_count as u64)
+            .await;
         height + 1
     }
 
@@ -385,22 +359,26 @@ impl<'a, A: Application> Pass<'a, A> {
     }
 
     /// Returns whether the archive or the refill has the block with `header`, or its imported trace.
-    async fn check_shard_block(&mut self, master_height: u64, header: &Header) -> bool {
+    /// `block` is the result of reading it.
+    async fn check_shard_block(
+        &mut self,
+        master_height: u64,
+        header: &Header,
+        block: Result<Bytes, Absence>,
+    ) -> bool {
         (self.shard_heights.entry(header.shard))
             .and_modify(|heights| *heights = *heights.start()..=header.height)
             .or_insert(header.height..=header.height);
         let history = &self.archiver.history;
-        let read = || self.reader.read_encoded_block(header);
-        let block = self.retry_read(read).await;
         let stored = match block {
             Err(_) => (self.retry_read(|| self.reader.read_trace_entry(header))).await,
             Ok(_) => block.clone(),
         };
-        if let Ok(bytes) = &stored {
-            self.pace_reads(bytes.len() as u64).await;
-            if block != Err(Absence::Damaged) {
-                return true;
-            }
+        if let (Err(_), Ok(trace)) = (&block, &stored) {
+            self.pace_reads(trace.len() as u64).await;
+        }
+        if stored.is_ok() && block != Err(Absence::Damaged) {
+            return true;
         }
         let is_gap = block == Err(Absence::Missing)
             && stored == Err(Absence::Missing)
@@ -469,14 +447,9 @@ impl<'a, A: Application> Pass<'a, A> {
 
     /// Counts `byte_count` bytes as read, and sleeps to keep the scope's rate.
     async fn pace_reads(&mut self, byte_count: u64) {
-        let unpaced_bytes = self.byte_count % PACING_BYTES + byte_count;
-        self.byte_count += byte_count;
-        if unpaced_bytes >= PACING_BYTES {
-            let delay_us = unpaced_bytes * 1_000_000 / self.scope.get_bytes_per_s();
-            self.archiver
-                .runtime
-                .sleep(Duration::from_micros(delay_us))
-                .await;
+        let runtime = &self.archiver.runtime;
+        if let Some(delay) = self.pacer.record_read(runtime.monotonic_us(), byte_count) {
+            runtime.sleep(delay).await;
         }
     }
 

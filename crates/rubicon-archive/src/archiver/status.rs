@@ -7,7 +7,7 @@ use std::{
 
 use rubicon_types::ShardId;
 
-use super::{scrubber::Scope, writer::MAX_NEW_CHAIN_HEIGHT};
+use super::{scrub_pacing::Scope, writer::MAX_NEW_CHAIN_HEIGHT};
 use crate::{ArchiveError, progress::ArchiveProgress};
 
 /// An archiver that has fetched no block within this many master blocks of the tip is not ready.

@@ -22,7 +22,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
 use rubicon_master::{FinalityVerifier, MasterState, StateProof};
@@ -48,6 +48,9 @@ pub(crate) use start_filter::StartFilter;
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// A response has up to 64 master blocks.
 const PREFETCHED_ANCESTOR_COUNT: u64 = 63;
+/// Replicas prune at about the same time, so each denial makes a search ask this many more at once.
+const REQUESTS_PER_DENIAL: usize = 4;
+const MAX_CONCURRENT_REQUESTS: usize = 16;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the delay that a silent archive adds to data that a replica may have by then.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -431,7 +434,7 @@ impl<A: Application> History<A> {
         Ok(value)
     }
 
-    /// Asks each of `replicas` in turn, until one sends data that `verify` accepts.
+    /// Asks each of `replicas` once, until one sends data that `verify` accepts.
     async fn ask_replicas<R: BorshDeserialize, T, V: Future<Output = Result<T>>>(
         &self,
         search: &Search<'_>,
@@ -446,10 +449,20 @@ impl<A: Application> History<A> {
             false => REQUEST_TIMEOUT,
         };
         let mut has_timed_out = false;
-        for &peer in &replicas.nodes {
+        let ask_peer = |peer| async move {
             let sent_at_us = self.0.runtime.monotonic_us();
             let answer = peers.send_request(peer, &search.request, timeout).await;
             let elapsed = Duration::from_micros(self.0.runtime.monotonic_us() - sent_at_us);
+            (peer, answer, elapsed)
+        };
+        let (mut remaining, mut requests) = (replicas.nodes.iter(), FuturesUnordered::new());
+        loop {
+            let max_count = MAX_CONCURRENT_REQUESTS.min(1 + REQUESTS_PER_DENIAL * lacking.len());
+            let next_peers = remaining.by_ref().take(max_count - requests.len());
+            requests.extend(next_peers.copied().map(ask_peer));
+            let Some((peer, answer, elapsed)) = requests.next().await else {
+                break;
+            };
             has_timed_out |= elapsed >= timeout;
             match answer {
                 Some(Answer::Found(response)) => match verify(response).await {
