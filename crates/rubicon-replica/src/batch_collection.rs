@@ -4,11 +4,12 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_engine::Application;
+use rubicon_fetch::{Demand, FetchError};
 use rubicon_runtime::Priority;
 use rubicon_shard::{BatchSummary, MAX_BLOCK_BATCHES};
 use rubicon_types::{Hash, NodeId};
 
-use crate::{batch::Batch, blocks::BlockStore, peers::FetchError, protocol::Request};
+use crate::{batch::Batch, blocks::BlockStore, protocol::Request};
 
 /// A batch whose hash has been checked.
 pub(crate) enum CollectedBatch<A: Application> {
@@ -24,6 +25,7 @@ impl<A: Application> BlockStore<A> {
         hashes: &[Hash],
         known: &[Arc<Batch<A>>],
         peer: NodeId,
+        demand: Demand<'_>,
     ) -> Result<Vec<CollectedBatch<A>>, FetchError> {
         if hashes.len() > MAX_BLOCK_BATCHES {
             return Err(FetchError::Failed);
@@ -32,7 +34,7 @@ impl<A: Application> BlockStore<A> {
         let mut missing = hashes.to_vec();
         missing.retain(|hash| find_batch(hash).is_none());
         let encodings = self
-            .collect_encoded_batches(&missing, &BTreeMap::new(), peer)
+            .collect_encoded_batches(&missing, &BTreeMap::new(), peer, demand)
             .await;
         let mut encodings = encodings?.into_iter();
         let select_batch = |hash| match find_batch(hash) {
@@ -71,6 +73,7 @@ impl<A: Application> BlockStore<A> {
         hashes: &[Hash],
         received: &BTreeMap<Hash, Bytes>,
         peer: NodeId,
+        demand: Demand<'_>,
     ) -> Result<Vec<Bytes>, FetchError> {
         let mut remaining_bytes = self.get_max_external_bytes();
         let mut charge_batch = |bytes: Bytes| {
@@ -94,7 +97,11 @@ impl<A: Application> BlockStore<A> {
                 shard: self.id,
                 hashes: missing,
             };
-            fetched = self.process.peers.try_request_from(peer, &request).await?;
+            fetched = self
+                .process
+                .peers
+                .request_from(peer, &request, demand)
+                .await?;
         }
         let mut fetched = fetched.into_iter();
         let fill_gap = |(stored, hash): (Option<Bytes>, &Hash)| match stored {

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
 use rubicon_archive::ArchivedMasterBlock;
 use rubicon_engine::Application;
+use rubicon_fetch::{Demand, FetchError};
 use rubicon_master::{CertifiedHeader, compute_quorum};
 use rubicon_runtime::Priority;
 use rubicon_shard::Finality;
@@ -14,9 +14,8 @@ use crate::{
     batch::Batch,
     batch_collection::CollectedBatch,
     block_cache::FinalBlock,
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT, ReadError, create_finality},
+    blocks::{BlockStore, HISTORY_TIMEOUT, ReadError, create_finality},
     master_blocks::import_master_block,
-    peers::FetchError,
     prepared_block::PreparedBlock,
     protocol::{ArchivedBlock, BlockResponse, Request},
     slices::is_read_from_archive,
@@ -68,7 +67,7 @@ impl<A: Application> BlockStore<A> {
                 height,
             },
         );
-        let fetch = |peer| process.peers.try_request_from(peer, &request);
+        let fetch = |peer| process.peers.request_from(peer, &request, Demand::Stored);
         let verify = |archived: ArchivedBlock| async move {
             let (header, finality) =
                 (self.verify_archived_header(archived.master_block, height)).await?;
@@ -91,15 +90,9 @@ impl<A: Application> BlockStore<A> {
             })
         };
         let archivers = process.network.get_topology().list_archivers();
-        (process.peers)
-            .fetch_from_holders(
-                archivers.clone(),
-                &archivers,
-                HISTORY_TIMEOUT,
-                fetch,
-                verify,
-            )
-            .await
+        let block =
+            (process.peers).fetch_and_validate(archivers.clone(), Demand::Stored, fetch, verify);
+        (block.await).map_err(|missing| missing.to_error(&archivers))
     }
 
     /// This shard's header at `height`, if the untrusted `master_block` is final and lists it.
@@ -138,16 +131,14 @@ impl<A: Application> BlockStore<A> {
             return None;
         }
         let request = Request::ReducedMasterBlock { height };
-        let fetch = async |peer| {
-            let block = process.peers.request_from(peer, &request).await?;
+        let fetch = |peer| process.peers.request_from(peer, &request, Demand::Stored);
+        let verify = |block| async move {
             (self.verify_reduced_master_block(block).await)
                 .filter(|block| block.summary.height == height)
         };
         let archivers = process.network.get_topology().list_archivers();
-        (process
-            .peers
-            .fetch_hedged(archivers, BLOCK_HEDGE_DELAY, &fetch))
-        .await
+        let block = (process.peers).fetch_and_validate(archivers, Demand::Stored, fetch, verify);
+        block.await.ok()
     }
 
     async fn verify_reduced_master_block(
@@ -172,12 +163,13 @@ impl<A: Application> BlockStore<A> {
         let response: BlockResponse = self
             .process
             .peers
-            .try_request_from(
+            .request_from(
                 peer,
                 &Request::Block {
                     shard: self.id,
                     height,
                 },
+                Demand::Stored,
             )
             .await?;
         let (hash, finality) = match known {
@@ -208,7 +200,7 @@ impl<A: Application> BlockStore<A> {
         let batch_hashes = &response.body.batch_hashes;
         Ok(FetchedBlock {
             batches: self
-                .collect_batches(batch_hashes, known_batches, peer)
+                .collect_batches(batch_hashes, known_batches, peer, Demand::Stored)
                 .await?,
             record: response.body.record,
             peer,
@@ -228,12 +220,7 @@ impl<A: Application> BlockStore<A> {
         known_batches: &[Arc<Batch<A>>],
     ) -> Result<(PreparedBlock<A>, Finality), ReadError> {
         let (peers, holders) = (&self.process.peers, self.get_holders());
-        let lacking = Mutex::new(Vec::new());
-        let fetch = async |peer| {
-            let fetched = (self.fetch_block_from(peer, height, known, known_batches)).await;
-            (lacking.lock()).extend(matches!(fetched, Err(FetchError::Absent)).then_some(peer));
-            fetched
-        };
+        let fetch = |peer| self.fetch_block_from(peer, height, known, known_batches);
         let decode = |block: FetchedBlock<A>| async move {
             let batches = self.decode_batches(priority, block.batches).await?;
             let prepared = self.decode_block(
@@ -247,24 +234,19 @@ impl<A: Application> BlockStore<A> {
         };
         let mut providers = peers.rank_providers(&holders.block_providers);
         providers.truncate(peer_count);
-        let block = peers
-            .fetch_from_holders(
-                providers,
-                &holders.replicas,
-                BLOCK_HEDGE_DELAY,
-                &fetch,
-                decode,
-            )
-            .await;
-        let lacking = lacking.into_inner();
-        let verifier_count = (lacking
-            .iter()
-            .filter(|peer| holders.verifiers.contains_key(peer)))
-        .count();
+        let missing = match peers
+            .fetch_and_validate(providers, Demand::Stored, fetch, decode)
+            .await
+        {
+            Ok(block) => return Ok(block),
+            Err(missing) => missing,
+        };
+        let is_verifier = |peer: &&NodeId| holders.verifiers.contains_key(peer);
+        let verifier_count = missing.lacking.iter().filter(is_verifier).count();
         // Without an indexer, a client would take the outcome window's `pruned` as definite.
         let is_probably_pruned =
             verifier_count >= compute_quorum(holders.verifiers.len()) && !self.keeps_recent_data();
-        block.map_err(|error| match error {
+        Err(match missing.to_error(&holders.replicas) {
             FetchError::Absent => ReadError::Pruned,
             FetchError::Failed if is_probably_pruned => ReadError::ProbablyPruned,
             FetchError::Failed => ReadError::Unavailable,

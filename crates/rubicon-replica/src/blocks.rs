@@ -23,7 +23,6 @@ use crate::{
 
 /// How long to look for an old master block or an old block's slices.
 pub(crate) const HISTORY_TIMEOUT: Duration = Duration::from_secs(2);
-pub(crate) const BLOCK_HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// What the simulation charges for decoding a block and deriving its diff. It is an estimate.
 const DECODE_WORK_PER_EXTERNAL: u64 = 15;
 

@@ -6,22 +6,25 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, future::try_join, stream::FuturesOrdered};
 use parking_lot::Mutex;
 use rubicon_engine::{Application, decode_record_header};
+use rubicon_fetch::{Demand, FetchError};
 use rubicon_master::compute_quorum;
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalBlockId;
-use rubicon_types::{Hash, NodeId};
+use rubicon_types::{Hash, NodeId, TICK_MS};
 
 use crate::{
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore, create_finality},
+    blocks::{BlockStore, create_finality},
     context::{ShardContext, wait_for_disk},
     master_blocks::prefetch_master_blocks,
-    peers::FetchError,
     protocol::{BlockBody, BlockResponse, BlockWithBatches, MAX_BLOCK_BATCHES, Request},
 };
 
 /// Estimates of a block's size, for when no response has told it yet.
 const BYTES_PER_BLOCK: u64 = 512;
 const BYTES_PER_MESSAGE: u64 = 64;
+/// A provider that needs longer for each block of a short response barely outruns the chain.
+const MAX_BLOCK_DURATION_MS: u64 = 2 * TICK_MS / 3;
+const SILENCE_CHECK_INTERVAL: Duration = Duration::from_millis(400);
 
 /// A block whose record matches the master chain. The batches may name accounts that the local state
 /// lacks, so only applying the block verifies that they hold its externals.
@@ -50,8 +53,8 @@ pub(crate) async fn download_final_block(
     height: u64,
 ) -> Option<FinalBlockId> {
     let fetch = |peer| fetch_single_block(shard, peer, height);
-    let block = (shard.process.peers).fetch_hedged(providers, BLOCK_HEDGE_DELAY, fetch);
-    Some(block.await?.store(shard).await)
+    let block = (shard.process.peers).fetch(providers, Demand::Stored, fetch);
+    Some(block.await.ok()?.store(shard).await)
 }
 
 /// Logs the first of the final blocks at `heights`, as many as the download window allows. They
@@ -62,30 +65,41 @@ pub(crate) async fn download_final_blocks(
     master_heights: RangeInclusive<u64>,
 ) -> Option<Vec<FinalBlockId>> {
     let (process, block_count) = (&shard.process, heights.clone().count() as u64);
-    let byte_count = block_count * estimate_block_bytes(shard) * count_held_shards(shard);
-    // A response also waits for those of the other shards. One block per hedge delay stays the least rate.
-    let hedge_delay = (process.download_window.estimate_duration(byte_count) + BLOCK_HEDGE_DELAY)
-        .min(BLOCK_HEDGE_DELAY * block_count as u32);
-    let mut providers = (process.peers).rank_providers(&shard.get_holders().block_providers);
-    // A paused provider stalls its first handshake, which would cost all of `hedge_delay`.
-    providers.sort_by_cached_key(|peer| !process.network.is_connected(*peer));
+    let block_bytes = estimate_block_bytes(shard);
+    let max_bytes = process.peers.get_window_bytes() / count_held_shards(shard);
+    // A response ends with the block that passes `max_bytes`.
+    let byte_count = (block_count * block_bytes).min(max_bytes.max(block_bytes));
+    let reservation = process.peers.reserve_bytes(byte_count).await;
+    let (demand, providers) = (
+        Demand::Bulk(&reservation),
+        shard.get_holders().block_providers.clone(),
+    );
     let lacking = Mutex::new(Vec::new());
     let fetch = async |peer| {
-        let result = fetch_blocks(shard, peer, heights.clone(), master_heights.clone()).await;
+        let result = fetch_blocks(
+            shard,
+            peer,
+            heights.clone(),
+            master_heights.clone(),
+            max_bytes,
+            demand,
+        )
+        .await;
         (lacking.lock()).extend(matches!(result, Err(FetchError::Absent)).then_some(peer));
-        result.ok()
+        result
     };
     let wait_for_silence = async {
         let is_silent = || awaits_only_silent_providers(shard, &lacking.lock());
         while !is_silent() {
-            process.runtime.sleep(BLOCK_HEDGE_DELAY).await;
+            process.runtime.sleep(SILENCE_CHECK_INTERVAL).await;
         }
     };
     let blocks = tokio::select! {
         biased;
-        blocks = process.peers.fetch_hedged(providers, hedge_delay, &fetch) => blocks,
+        blocks = process.peers.fetch(providers, demand, &fetch) => blocks,
         () = wait_for_silence => return None,
     };
+    drop(reservation);
     let mut ids = Vec::new();
     for block in blocks.unwrap_or_default() {
         ids.push(block.store(shard).await);
@@ -125,11 +139,11 @@ async fn fetch_blocks(
     peer: NodeId,
     heights: RangeInclusive<u64>,
     master_heights: RangeInclusive<u64>,
+    max_bytes: u64,
+    demand: Demand<'_>,
 ) -> Result<Vec<EncodedBlock>, FetchError> {
-    let (process, window) = (&shard.process, &shard.process.download_window);
+    let process = &shard.process;
     let started_at_ms = process.runtime.monotonic_ms();
-    let get_elapsed = || Duration::from_millis(process.runtime.monotonic_ms() - started_at_ms);
-    let (max_bytes, start) = window.start_request(count_held_shards(shard));
     let request = Request::Blocks {
         shard: shard.id,
         first_height: *heights.start(),
@@ -137,7 +151,8 @@ async fn fetch_blocks(
         max_bytes,
         known_batches: shard.log.list_recent_batches(),
     };
-    let send_request = (process.peers).try_request_from::<Vec<BlockWithBatches>>(peer, &request);
+    let send_request =
+        (process.peers).request_from::<Vec<BlockWithBatches>>(peer, &request, demand);
     let prefetch = prefetch_master_blocks(process, master_heights).map(Ok);
     let response = try_join(send_request, prefetch).await;
     let error = response.as_ref().err().copied();
@@ -153,10 +168,10 @@ async fn fetch_blocks(
     if let Some(block_bytes) = byte_count.checked_div(blocks.len() as u64) {
         *shard.downloaded_block_bytes.lock() = block_bytes;
     }
-    window.finish_request(start, byte_count, get_elapsed().as_millis() as u64);
     // A short response can arrive within the hedge delay, and still be below the least rate.
     if blocks.len() < heights.count()
-        && get_elapsed() > BLOCK_HEDGE_DELAY * blocks.len().max(1) as u32
+        && process.runtime.monotonic_ms() - started_at_ms
+            > MAX_BLOCK_DURATION_MS * blocks.len().max(1) as u64
     {
         process.peers.suspect_peer(peer);
     }
@@ -167,16 +182,20 @@ async fn fetch_single_block(
     shard: &BlockStore<impl Application>,
     peer: NodeId,
     height: u64,
-) -> Option<EncodedBlock> {
+) -> Result<EncodedBlock, FetchError> {
     let request = Request::Block {
         shard: shard.id,
         height,
     };
     let block = BlockWithBatches {
-        block: shard.process.peers.request_from(peer, &request).await?,
+        block: shard
+            .process
+            .peers
+            .request_from(peer, &request, Demand::Stored)
+            .await?,
         batches: Vec::new(),
     };
-    complete_block(shard, peer, height, block).await
+    (complete_block(shard, peer, height, block).await).ok_or(FetchError::Failed)
 }
 
 /// Verifies what `peer` sent as the final block at `height`, and adds the batches that it left out.
@@ -204,7 +223,8 @@ async fn complete_block(
     if header != certified.header {
         return None;
     }
-    let batches = shard.collect_encoded_batches(&body.batch_hashes, &received, peer);
+    let batches =
+        shard.collect_encoded_batches(&body.batch_hashes, &received, peer, Demand::Stored);
     let batches = batches.await.ok()?;
     let id = FinalBlockId {
         height,

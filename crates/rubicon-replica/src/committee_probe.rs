@@ -7,10 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_fetch::REQUEST_TIMEOUT;
 use rubicon_network::Channel;
 use rubicon_types::{NodeId, ShardId, compute_quorum, encode};
 
-use crate::{peers::REQUEST_TIMEOUT, process::Process, protocol::Request};
+use crate::{process::Process, protocol::Request};
 
 /// Twice the longest supported round trip.
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);

@@ -2,8 +2,8 @@
 
 use std::{ops::RangeInclusive, sync::Arc};
 
-use futures::FutureExt;
 use rubicon_engine::Application;
+use rubicon_fetch::Demand;
 use rubicon_shard::{FinalBlockId, FinalTip, MAX_CATCH_UP_BLOCKS};
 use rubicon_types::{Hash, NodeId};
 
@@ -14,7 +14,6 @@ use crate::{
     chain::SharedChain,
     context::wait_for_disk,
     master_blocks::MAX_MASTER_BLOCKS_PER_TICK,
-    peers::HEDGE_DELAY,
 };
 
 /// Fetches batches that `owner` has listed in a proposal.
@@ -29,11 +28,12 @@ pub(crate) async fn fetch_batches<A: Application>(
     providers.retain(|peer| *peer != owner);
     providers.insert(providers.len().min(1), owner);
     providers.truncate(3);
-    let fetch = |peer| shard.collect_batches(hashes, &[], peer).map(Result::ok);
+    let fetch = |peer| shard.collect_batches(hashes, &[], peer, Demand::Live);
     let decode = |batches| shard.decode_batches(shard.get_priority(), batches);
-    peers
-        .fetch_and_decode(providers, HEDGE_DELAY, fetch, decode)
-        .await
+    (peers
+        .fetch_and_validate(providers, Demand::Live, fetch, decode)
+        .await)
+        .ok()
 }
 
 /// The shard's next blocks above `final_height`. One of `master_heights` lists the first.

@@ -4,12 +4,12 @@ use std::{ops::RangeInclusive, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use rubicon_archive::protocol::MasterBlocks;
+use rubicon_fetch::{Demand, FetchError};
 use rubicon_master::FinalMasterBlock;
 use rubicon_types::{NodeId, ShardId};
 
 use crate::{
     blocks::HISTORY_TIMEOUT,
-    peers::FetchError,
     process::{MasterCoverage, Process},
     protocol::Request,
     scrub_timer::ScrubTimer,
@@ -21,8 +21,6 @@ const MAX_REQUESTED_BLOCKS: usize = 64;
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// The number of blocks that are requested singly, at once, if no peer answers a request for several.
 const MAX_SINGLE_REQUESTS: usize = 8;
-/// Above the longest supported round trip.
-const MASTER_HEDGE_DELAY: Duration = Duration::from_millis(700);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Reads the response to [`Request::MasterBlocks`]. Returns `None` if the first block is absent.
@@ -50,7 +48,10 @@ pub(crate) async fn import_master_block(
     let request = Request::MasterBlocks {
         heights: vec![height],
     };
-    let mut blocks: MasterBlocks = process.peers.try_request_from(peer, &request).await?;
+    let mut blocks: MasterBlocks = process
+        .peers
+        .request_from(peer, &request, Demand::Stored)
+        .await?;
     let block = blocks.pop().filter(|block| block.block.height == height);
     let is_stored = (process
         .master
@@ -77,7 +78,7 @@ pub(crate) async fn restore_master_block(
     let request = Request::MasterBlocks {
         heights: heights.clone(),
     };
-    let fetch = |peer| peers.request_from::<MasterBlocks>(peer, &request);
+    let fetch = |peer| peers.request_from::<MasterBlocks>(peer, &request, Demand::Stored);
     let import = |blocks: MasterBlocks| async move {
         for (block, &expected_height) in blocks.into_iter().zip(heights) {
             let is_stored = block.block.height == expected_height
@@ -90,10 +91,10 @@ pub(crate) async fn restore_master_block(
     };
     // Every replica is a holder. Repeated calls reach those of every shard.
     let shard = process.runtime.random_u64() % u64::from(process.genesis.shard_count());
-    let mut providers = peers.rank_providers(&peers.get_holders(ShardId(shard as u8)).providers);
+    let mut providers = peers.get_holders(ShardId(shard as u8)).providers.clone();
     providers.extend(process.network.get_topology().list_archivers());
-    let result = peers.fetch_and_decode(providers, MASTER_HEDGE_DELAY, fetch, import);
-    if result.await.is_none() {
+    let result = peers.fetch_and_validate(providers, Demand::Stored, fetch, import);
+    if result.await.is_err() {
         // This reaches the validators that hold no shard.
         let heights = &heights[..heights.len().min(MAX_SINGLE_REQUESTS)];
         let fetch_block = |height: &u64| master.fetch_block(*height, HISTORY_TIMEOUT);

@@ -9,8 +9,8 @@ use rubicon_types::{Epoch, Hash, Placement};
 use tokio::sync::{Semaphore, watch};
 
 use crate::{
-    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, download_window::DownloadWindow,
-    faults::SliceFaults, peers::Peers, service::ServiceQueue, uplink::Uplink,
+    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers,
+    service::ServiceQueue, uplink::Uplink,
 };
 
 pub(crate) const MAX_CONCURRENT_DOWNLOADS: usize = 8;
@@ -57,7 +57,6 @@ pub(crate) struct Process {
     pub service: ServiceQueue,
     /// Limits the snapshots that are downloaded at once.
     pub download_permits: Semaphore,
-    pub download_window: DownloadWindow,
     /// The highest master block that a catch-up has requested in advance. It is locked during that request.
     pub prefetched_master_height: tokio::sync::Mutex<u64>,
     pub slice_faults: SliceFaults,
@@ -82,7 +81,6 @@ impl Process {
             peers,
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
-            download_window: DownloadWindow::default(),
             prefetched_master_height: Default::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),

@@ -6,6 +6,7 @@ use rubicon_engine::{
     Application, Block, BlockError, Engine, InboundQueue, InboundSlice, MissingInput, PlanError,
     Segment,
 };
+use rubicon_fetch::FetchError;
 use rubicon_runtime::Priority;
 use rubicon_types::{Header, ProcessingPosition};
 
@@ -14,7 +15,6 @@ use crate::{
     blocks::{HISTORY_TIMEOUT, ReadError},
     inbound::Inbound,
     master_blocks::restore_master_block,
-    peers::FetchError,
     segments::{Selection, list_uncounted, merge_segment},
     slices,
 };

@@ -8,14 +8,15 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use rubicon_engine::{Application, InboundSlice, Segment, SliceContent};
+use rubicon_fetch::{Demand, FetchError, LIVE_QUEUEING_ALLOWANCE};
 use rubicon_shard::MissingSlice;
 use rubicon_types::{Header, MonotonicMs, NodeId, ShardId, Slice};
 
 use crate::{
-    blocks::{BLOCK_HEDGE_DELAY, BlockStore, HISTORY_TIMEOUT},
+    blocks::{BlockStore, HISTORY_TIMEOUT},
     context::{ShardMap, ShardMapWatch},
     master_blocks::import_master_block,
-    peers::{FetchError, HEDGE_DELAY, RETRY_DELAY},
+    peers::RETRY_DELAY,
     protocol::{CompactSlice, MAX_REQUESTED_SLICES, ProvenSlice, Request},
     segments::{Selection, list_sources},
     shard_log::MAX_UNWRITTEN_BYTES,
@@ -107,14 +108,23 @@ pub(crate) async fn load_segment<A: Application>(
         }
         load.start_round(round);
         round = MAX_HEDGE_FACTOR.min(round + 1);
+        let peers = &shard.process.peers;
+        let hedge_delays = load
+            .busy_peers
+            .iter()
+            .map(|peer| peers.get_hedge_delay(*peer));
+        let hedge_delay = hedge_delays
+            .max()
+            .unwrap_or_default()
+            .max(LIVE_QUEUEING_ALLOWANCE * round);
         if runtime
-            .timeout(HEDGE_DELAY * round, load.handle_events())
+            .timeout(hedge_delay, load.handle_events())
             .await
             .is_none()
         {
             load.busy_peers
                 .iter()
-                .for_each(|peer| shard.process.peers.suspect_peer(*peer));
+                .for_each(|peer| peers.suspect_peer(*peer));
         } else if load.missing_count > 0 && round > 1 {
             runtime.sleep(RETRY_DELAY).await;
         }
@@ -187,17 +197,11 @@ async fn check_master_block<A: Application>(
     master_height: u64,
 ) -> Result<(), FetchError> {
     let (peers, holders) = (&shard.process.peers, shard.get_holders());
-    let providers = peers.rank_providers(&holders.providers);
     let fetch = |peer| import_master_block(&shard.process, peer, master_height);
-    let accept = |()| std::future::ready(Some(()));
-    (peers.fetch_from_holders(
-        providers,
-        &holders.replicas,
-        BLOCK_HEDGE_DELAY,
-        fetch,
-        accept,
-    ))
-    .await
+    (peers
+        .fetch(holders.providers.clone(), Demand::Stored, fetch)
+        .await)
+        .map_err(|missing| missing.to_error(&holders.replicas))
 }
 
 /// Asks each other holder of the block with `header` once for its slice for `destination`.
@@ -213,22 +217,16 @@ pub(crate) async fn fetch_slice<A: Application>(
     };
     let peers = &process.peers;
     let fetch = async |peer| {
-        let mut slices: Vec<Option<CompactSlice>> = peers.try_request_from(peer, &request).await?;
+        let mut slices: Vec<Option<CompactSlice>> =
+            peers.request_from(peer, &request, Demand::Stored).await?;
         let slice = (slices.pop().ok_or(FetchError::Failed)?).ok_or(FetchError::Absent)?;
         verify_slice(shard, slice, header, destination, peer).ok_or(FetchError::Failed)
     };
     let holders = peers.get_holders(header.shard);
-    let (providers, accept) = (peers.rank_providers(&holders.providers), async |slice| {
-        Some(slice)
-    });
-    (peers.fetch_from_holders(
-        providers,
-        &holders.replicas,
-        BLOCK_HEDGE_DELAY,
-        &fetch,
-        &accept,
-    ))
-    .await
+    (peers
+        .fetch(holders.providers.clone(), Demand::Stored, &fetch)
+        .await)
+        .map_err(|missing| missing.to_error(&holders.replicas))
 }
 
 /// Like [`fetch_slice`], from the archivers. Master block `master_height` lists `header`.
@@ -245,10 +243,13 @@ pub(crate) async fn fetch_archived_slice<A: Application>(
         destination,
     };
     let fetch = async |peer| {
-        let slice = peers.request_from(peer, &request).await?;
-        verify_slice(shard, slice, header, destination, peer)
+        let slice = peers.request_from(peer, &request, Demand::Stored).await?;
+        verify_slice(shard, slice, header, destination, peer).ok_or(FetchError::Failed)
     };
-    (peers.fetch_hedged(topology.list_archivers(), HISTORY_TIMEOUT, &fetch)).await
+    (peers
+        .fetch(topology.list_archivers(), Demand::Stored, &fetch)
+        .await)
+        .ok()
 }
 
 fn verify_slice<A: Application>(
@@ -352,11 +353,10 @@ impl<'a, A: Application> SegmentLoad<'a, A> {
             self.busy_peers.insert(peer);
             self.events.push(
                 async move {
-                    let sent_at_ms = process.runtime.monotonic_ms();
-                    let response = process.peers.request_from(peer, &request).await;
-                    if response.is_some() {
-                        process.peers.record_slice_response(peer, sent_at_ms);
-                    }
+                    let response = process
+                        .peers
+                        .request_from(peer, &request, Demand::Live)
+                        .await;
                     Event::Response(peer, indexes, response.unwrap_or_default())
                 }
                 .boxed(),

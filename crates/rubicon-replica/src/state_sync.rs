@@ -6,6 +6,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rubicon_archive::protocol::compute_max_snapshot_bytes;
 use rubicon_engine::Application;
+use rubicon_fetch::{Demand, FetchError, REQUEST_TIMEOUT};
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalTip;
 use rubicon_types::NodeId;
@@ -15,7 +16,6 @@ use crate::{
     catch_up::download_final_block,
     chain::Chain,
     context::ShardContext,
-    peers::{FetchError, REQUEST_TIMEOUT},
     process::MAX_CONCURRENT_DOWNLOADS,
     protocol::{Request, SnapshotChunk},
     snapshot::{Snapshots, capture_snapshot, decode_snapshot},
@@ -30,8 +30,6 @@ const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_REUSED_AGE_BLOCKS: u64 = 2;
 /// An older snapshot is downloaded only if no peer has a newer one: its successors may soon be pruned.
 const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
-/// Above the longest supported round trip.
-const PROBE_HEDGE_DELAY: Duration = Duration::from_millis(550);
 /// A second provider is asked after this long, plus [`HEDGE_US_PER_ACCOUNT`]. It covers two round trips.
 const DOWNLOAD_HEDGE_DELAY_US: u64 = 1_100_000;
 /// One download's share of the slowest supported link, so that a slow link causes no second one.
@@ -175,10 +173,14 @@ async fn suspect_silent_providers(snapshots: &Snapshots<impl Application>) {
         hashes: Vec::new(),
     };
     let probe = async |peer| {
-        let response = peers.try_request_from::<Vec<Vec<u8>>>(peer, &request).await;
-        (response != Err(FetchError::Failed)).then_some(())
+        let response = peers
+            .request_from::<Vec<Vec<u8>>>(peer, &request, Demand::Stored)
+            .await;
+        (response != Err(FetchError::Failed))
+            .then_some(())
+            .ok_or(FetchError::Failed)
     };
-    (peers.fetch_hedged(rank_providers(snapshots), PROBE_HEDGE_DELAY, probe)).await;
+    let _ = (peers.fetch(rank_providers(snapshots), Demand::Stored, probe)).await;
 }
 
 async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {

@@ -1,0 +1,297 @@
+//! Gives the scheduler its network and clock.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
+use rubicon_network::{Channel, Network, RequestError};
+use rubicon_runtime::Runtime;
+use rubicon_types::{NodeId, Topology};
+use tokio::sync::Notify;
+
+use crate::scheduler::{
+    LinkEstimate, PeerTable, Provider, REQUEST_TIMEOUT, RequestClass, Search, TransferStart,
+};
+
+const SUSPECT_DURATION_MS: u64 = 3_000;
+/// Far above [`REQUEST_TIMEOUT`], so that waiting for some silent peers does not outlast the suspicion of others.
+const SILENT_SUSPECT_DURATION_MS: u64 = 60_000;
+/// A deadline is recomputed this often, because other responses refine the link's rate.
+const MAX_DEADLINE_SLEEP_MS: u64 = 250;
+
+/// Why a peer did not deliver.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FetchError {
+    /// It answered that it lacks the data.
+    Absent,
+    /// It refused, timed out or sent invalid data.
+    Failed,
+}
+
+/// No provider has delivered.
+#[derive(Clone, Debug)]
+pub struct Missing {
+    /// The providers that answered that they lack the data.
+    pub lacking: Vec<NodeId>,
+}
+
+impl Missing {
+    /// [`FetchError::Absent`] if all of `holders` lack the data. One that is down may have the last copy.
+    pub fn to_error(&self, holders: &[NodeId]) -> FetchError {
+        match holders.iter().all(|holder| self.lacking.contains(holder)) {
+            true => FetchError::Absent,
+            false => FetchError::Failed,
+        }
+    }
+}
+
+/// What a fetch is for.
+#[derive(Clone, Copy)]
+pub enum Demand<'a> {
+    /// Data in a peer's memory, for which the next block waits.
+    Live,
+    /// One object from a peer's disk.
+    Stored,
+    /// Part of a long download.
+    Bulk(&'a Reservation<'a>),
+}
+
+impl Demand<'_> {
+    fn get_class(self) -> RequestClass {
+        match self {
+            Self::Live => RequestClass::Live,
+            Self::Stored => RequestClass::Stored,
+            Self::Bulk(_) => RequestClass::Bulk,
+        }
+    }
+
+    fn get_transfer_allowance_ms(self) -> u64 {
+        let Self::Bulk(reservation) = self else {
+            return 0;
+        };
+        (reservation.fetcher.link.lock()).compute_transfer_allowance_ms(reservation.queued_bytes)
+    }
+
+    /// The timeout of a request that is sent now.
+    pub fn get_timeout(self) -> Duration {
+        REQUEST_TIMEOUT + Duration::from_millis(2 * self.get_transfer_allowance_ms())
+    }
+}
+
+/// A share of the process's download window. Dropping it frees the share.
+pub struct Reservation<'a> {
+    fetcher: &'a Fetcher,
+    byte_count: u64,
+    /// All reserved bytes just after this reservation.
+    queued_bytes: u64,
+}
+
+impl Drop for Reservation<'_> {
+    fn drop(&mut self) {
+        self.fetcher.link.lock().release_bytes(self.byte_count);
+        self.fetcher.window_changed.notify_one();
+    }
+}
+
+/// The fetches of one process, which share their measurements and one download window.
+pub struct Fetcher {
+    runtime: Runtime,
+    network: Network,
+    peers: Mutex<PeerTable>,
+    link: Mutex<LinkEstimate>,
+    /// Makes reservations wait in FIFO order, so that small ones cannot starve a large one.
+    reservation_queue: tokio::sync::Mutex<()>,
+    window_changed: Notify,
+}
+
+impl Fetcher {
+    /// Creates a fetcher without measurements.
+    pub fn new(runtime: Runtime, network: Network) -> Self {
+        Self {
+            runtime,
+            network,
+            peers: Mutex::default(),
+            link: Mutex::default(),
+            reservation_queue: tokio::sync::Mutex::default(),
+            window_changed: Notify::new(),
+        }
+    }
+
+    fn describe_peer(&self, topology: &Topology, id: NodeId, class: RequestClass) -> Provider {
+        let site = topology.get_site(id);
+        Provider {
+            id,
+            site,
+            is_remote: site != topology.get_site(self.network.local_id()),
+            is_reachable: self.network.is_reachable(id),
+            is_connected: class == RequestClass::Bulk && self.network.is_connected(id),
+        }
+    }
+
+    /// Whether `peer` is in another site than this process.
+    pub fn is_remote(&self, peer: NodeId) -> bool {
+        let topology = self.network.get_topology();
+        topology.get_site(peer) != topology.get_site(self.network.local_id())
+    }
+
+    /// Moves `peer` behind the healthy providers for a few seconds.
+    pub fn suspect_peer(&self, peer: NodeId) {
+        (self.peers.lock()).suspect_peer(self.runtime.monotonic_ms(), peer, SUSPECT_DURATION_MS);
+    }
+
+    /// Moves `peer` behind the healthy providers for a minute, after a timeout or false data.
+    pub fn demote_peer(&self, peer: NodeId) {
+        let now_ms = self.runtime.monotonic_ms();
+        (self.peers.lock()).suspect_peer(now_ms, peer, SILENT_SUSPECT_DURATION_MS);
+    }
+
+    /// Orders `providers` with the suspects and the unreachable ones last.
+    pub fn rank_providers(&self, providers: &[NodeId]) -> Vec<NodeId> {
+        let (now_ms, topology) = (self.runtime.monotonic_ms(), self.network.get_topology());
+        let (peers, mut ranked) = (self.peers.lock(), providers.to_vec());
+        ranked.sort_by_cached_key(|&id| {
+            peers.get_health_rank(
+                now_ms,
+                self.describe_peer(&topology, id, RequestClass::Live),
+            )
+        });
+        ranked
+    }
+
+    /// The provider for a stream of live requests: the first healthy one that is not known to be slow.
+    pub fn choose_provider(&self, peers: impl Iterator<Item = NodeId> + Clone) -> Option<NodeId> {
+        let topology = self.network.get_topology();
+        let providers = peers.map(|id| self.describe_peer(&topology, id, RequestClass::Live));
+        (self.peers.lock()).choose_provider(self.runtime.monotonic_ms(), providers)
+    }
+
+    /// The time after which a live request to `peer` is overdue.
+    pub fn get_hedge_delay(&self, peer: NodeId) -> Duration {
+        let (class, now_ms) = (RequestClass::Live, self.runtime.monotonic_ms());
+        let provider = self.describe_peer(&self.network.get_topology(), peer, class);
+        Duration::from_millis((self.peers.lock()).compute_hedge_delay_ms(now_ms, provider, class))
+    }
+
+    /// The bulk bytes that may be in flight.
+    pub fn get_window_bytes(&self) -> u64 {
+        self.link.lock().get_window_bytes()
+    }
+
+    /// Waits until the window has room for a response of `byte_count`.
+    pub async fn reserve_bytes(&self, byte_count: u64) -> Reservation<'_> {
+        let _queue_head = self.reservation_queue.lock().await;
+        loop {
+            if let Some(queued_bytes) = self.link.lock().try_reserve(byte_count) {
+                return Reservation {
+                    fetcher: self,
+                    byte_count,
+                    queued_bytes,
+                };
+            }
+            self.window_changed.notified().await;
+        }
+    }
+
+    /// Sends one request, and measures the peer's latency or the link's rate.
+    pub async fn send_request(
+        &self,
+        peer: NodeId,
+        channel: Channel,
+        payload: Bytes,
+        demand: Demand<'_>,
+    ) -> Result<Bytes, RequestError> {
+        let (class, sent_at_ms) = (demand.get_class(), self.runtime.monotonic_ms());
+        let start = self.link.lock().start_transfer(sent_at_ms);
+        let response = (self.network).request(peer, channel, payload, demand.get_timeout());
+        let response = response.await;
+        let now_ms = self.runtime.monotonic_ms();
+        let provider = self.describe_peer(&self.network.get_topology(), peer, class);
+        match &response {
+            Ok(bytes) if class == RequestClass::Bulk => {
+                self.record_transfer(provider, start, bytes.len());
+            }
+            Ok(_) => (self.peers.lock()).record_latency(now_ms, provider, now_ms - sent_at_ms),
+            Err(RequestError::Timeout) => {
+                self.demote_peer(peer);
+                if class == RequestClass::Bulk {
+                    self.record_transfer(provider, start, 0);
+                }
+            }
+            Err(_) => {}
+        }
+        response
+    }
+
+    fn record_transfer(&self, provider: Provider, start: TransferStart, byte_count: usize) {
+        let now_ms = self.runtime.monotonic_ms();
+        let latency_ms = self.peers.lock().estimate_latency_ms(now_ms, provider);
+        (self.link.lock()).finish_transfer(now_ms, start, byte_count as u64, latency_ms);
+        self.window_changed.notify_one();
+    }
+
+    /// Runs `request` against `providers` until one succeeds. The next one starts when a request fails
+    /// or is overdue.
+    pub async fn fetch<T, F: Future<Output = Result<T, FetchError>>>(
+        &self,
+        providers: Vec<NodeId>,
+        demand: Demand<'_>,
+        request: impl Fn(NodeId) -> F,
+    ) -> Result<T, Missing> {
+        let accept = |value| std::future::ready(Some(value));
+        (self.fetch_and_validate(providers, demand, request, accept)).await
+    }
+
+    /// Like [`Self::fetch`], until `validate` accepts a response. No further peer is asked while it
+    /// runs, because a slow local processor would then have to decode several copies.
+    pub async fn fetch_and_validate<R, T, F, V>(
+        &self,
+        providers: Vec<NodeId>,
+        demand: Demand<'_>,
+        request: impl Fn(NodeId) -> F,
+        validate: impl Fn(R) -> V,
+    ) -> Result<T, Missing>
+    where
+        F: Future<Output = Result<R, FetchError>>,
+        V: Future<Output = Option<T>>,
+    {
+        let (class, topology) = (demand.get_class(), self.network.get_topology());
+        let describe_peer = |id| self.describe_peer(&topology, id, class);
+        let mut search = Search::new(class, providers);
+        let (mut requests, mut lacking) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            let now_ms = self.runtime.monotonic_ms();
+            let next = search.poll_provider(now_ms, &self.peers.lock(), describe_peer);
+            if let Some(provider) = next {
+                requests.push(request(provider.id).map(move |result| (provider, result)));
+                continue;
+            }
+            let allowance_ms = demand.get_transfer_allowance_ms();
+            let deadline_ms = search.get_deadline_ms(&self.peers.lock(), allowance_ms);
+            let delay_ms = deadline_ms.map(|deadline_ms| deadline_ms.saturating_sub(now_ms));
+            let sleep_ms = delay_ms.unwrap_or(u64::MAX).min(MAX_DEADLINE_SLEEP_MS);
+            let wait = (self.runtime).timeout(Duration::from_millis(sleep_ms), requests.next());
+            let Some(result) = wait.await else {
+                if delay_ms == Some(sleep_ms)
+                    && let Some(peer) = search.handle_deadline()
+                {
+                    metrics::counter!("rubicon_fetch_hedges_total").increment(1);
+                    self.suspect_peer(peer);
+                }
+                continue;
+            };
+            let Some((provider, result)) = result else {
+                return Err(Missing { lacking });
+            };
+            match result {
+                Ok(response) => match validate(response).await {
+                    Some(value) => return Ok(value),
+                    None => self.suspect_peer(provider.id),
+                },
+                Err(FetchError::Absent) => lacking.push(provider.id),
+                Err(FetchError::Failed) => {}
+            }
+            search.handle_failure(provider);
+        }
+    }
+}
