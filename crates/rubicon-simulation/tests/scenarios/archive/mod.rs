@@ -1,8 +1,8 @@
 //! Archivers on a simulated cluster, with an archive in a real directory.
 
 mod copies;
+mod distant_refill;
 mod false_floor;
-mod known_issues;
 mod members;
 mod needed_data;
 mod objects;
@@ -55,8 +55,10 @@ fn get_first_segment(cluster: &Cluster, node: NodeId) -> u64 {
 async fn wait_for_pruning(cluster: &Cluster) {
     for node in cluster.chain.list_nodes() {
         let segment = get_first_segment(cluster, node);
+        let budget_bytes = cluster.get_node(node).unwrap().store.budget_bytes();
+        let timeout_ms = 60_000 * (budget_bytes / ChainParameters::SMALL_DISK_BUDGET_BYTES).max(1);
         cluster
-            .wait_until("the log is pruned", 60_000, || {
+            .wait_until("the log is pruned", timeout_ms, || {
                 get_first_segment(cluster, node) > segment
             })
             .await;

@@ -201,6 +201,9 @@ fn blocks_count_as_lost_only_once_every_replica_has_denied_them() {
     run_scenario(6, parameters, async |cluster| {
         destroyed_directory.start_archiver(cluster, 0);
         start_traffic(cluster).await;
+        // An idle block needs no replica.
+        let has_payments = || crate::get_header(cluster, SOURCE).external_count > 0;
+        (cluster.wait_until("a block has payments", 10_000, has_payments)).await;
         let header = crate::get_header(cluster, SOURCE);
         wait_for_pruning(cluster).await;
 

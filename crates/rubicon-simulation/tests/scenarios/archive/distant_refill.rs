@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! An archiver that is far from the replicas refills a lost archive.
 
 use std::time::Duration;
 
@@ -35,9 +35,7 @@ fn is_refilled_within_a_minute(round_trip_ms: u64) -> bool {
     is_ready
 }
 
-/// refill-1: the archiver searches for one lost block at a time, and its scrubber does so again.
 #[test]
-#[should_panic(expected = "a distant archiver needs over a minute to refill")]
 fn distant_archiver_refills_a_lost_archive_within_a_minute() {
     assert!(is_refilled_within_a_minute(2));
     assert!(
