@@ -1,4 +1,4 @@
-//! Keeps `ops/alerts.yml` consistent with the code, its `promtool` tests and the manual.
+//! Keeps the alerts and the dashboard in `ops/` consistent with the code, the `promtool` tests and the manual.
 
 use std::{
     fs,
@@ -22,10 +22,10 @@ fn read_text(path: &Path) -> String {
     paths.map(|path| read_text(&path)).collect()
 }
 
-/// The identifiers in the rules that start with `prefix`.
-fn list_identifiers(prefix: &str) -> Vec<String> {
-    let rules = read_text(&get_repository_path("ops/alerts.yml"));
-    let words = rules.split(|character: char| !character.is_alphanumeric() && character != '_');
+/// The identifiers in the file at `path` that start with `prefix`.
+fn list_identifiers(path: &str, prefix: &str) -> Vec<String> {
+    let text = read_text(&get_repository_path(path));
+    let words = text.split(|character: char| !character.is_alphanumeric() && character != '_');
     let identifiers: Vec<_> = words
         .filter(|word| word.starts_with(prefix))
         .map(String::from)
@@ -35,13 +35,20 @@ fn list_identifiers(prefix: &str) -> Vec<String> {
 }
 
 #[test]
-fn every_metric_of_a_rule_is_exported() {
+fn every_metric_of_a_rule_or_panel_is_exported() {
     let crates = fs::read_dir(get_repository_path("crates")).unwrap();
     let source: String = crates
         .map(|entry| read_text(&entry.unwrap().path().join("src")))
         .collect();
-    for metric in list_identifiers("rubicon_") {
-        let name = metric.trim_end_matches("_bucket");
+    let paths = ["ops/alerts.yml", "ops/dashboard.json"];
+    for metric in paths
+        .map(|path| list_identifiers(path, "rubicon_"))
+        .concat()
+    {
+        let name = match metric.split_once("_seconds_") {
+            Some((stem, "bucket" | "count" | "sum")) => format!("{stem}_seconds"),
+            _ => metric,
+        };
         // The second form is a series that is rendered as text.
         let forms = [format!("\"{name}\""), format!("\"{name}{{")];
         assert!(
@@ -55,7 +62,7 @@ fn every_metric_of_a_rule_is_exported() {
 fn every_alert_is_tested_and_documented() {
     let [tests, manual] = ["ops/alerts_test.yml", "docs/operations.md"]
         .map(|path| read_text(&get_repository_path(path)));
-    for alert in list_identifiers("Rubicon") {
+    for alert in list_identifiers("ops/alerts.yml", "Rubicon") {
         assert!(
             tests.contains(&format!("alertname: {alert}\n")),
             "{alert} has no test"
