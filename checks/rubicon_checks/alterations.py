@@ -194,7 +194,7 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("statement_balance", lambda r: find_answer(r, "statement")["entries"][0].update(change="0")),
     ("statement_balance", lambda r: find_answer(r, "statement").update(closing_balance="-1")),
     ("history_gap", lambda r: find_answer(r, "statement")["gaps"].append([1, 2])),
-    *map(alter_hash, ["bounces_root", "addresses_root"]),
+    alter_hash("bounces_root"),
     ("unready", lambda r: r.events["readiness"][-1].update(is_ready=False)),
     *map(alter_hash, ["state_root", "groups_hash", "externals_hash", "outcomes_root", "diff_root"]),
 ]

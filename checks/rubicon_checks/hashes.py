@@ -28,9 +28,10 @@ OUTCOME_CODES = {
     "unauthorized": 11,
     "fee_too_high": 12,
 }
-BUCKET_COUNT = 4096
-# A snapshot's entry for an account without an extension: address, flags, balance, next_sequence.
-OPENING_ENTRY = struct.Struct("<32sBQQ")
+LEAF_ACCOUNT_COUNT = 16
+BUCKET_ACCOUNT_COUNT = 64
+CHUNK_ACCOUNT_COUNT = 16_384
+KEY_MULTIPLIER = 0x9E3779B97F4A7C15
 
 
 class Effect(NamedTuple):
@@ -56,10 +57,23 @@ def compute_bounces_root(sources: list[Json]) -> bytes:
 def read_opening_accounts(snapshot_file: Path, account_count: int) -> list[tuple[str, int]]:
     """Returns the addresses and balances of a genesis snapshot, in order of creation."""
     content = snapshot_file.read_bytes()
-    entries = OPENING_ENTRY.iter_unpack(
-        content[len(content) - account_count * OPENING_ENTRY.size :]
-    )
-    return [(encode_address(key), balance) for key, _, balance, _ in entries]
+    starts = range(0, account_count, CHUNK_ACCOUNT_COUNT)
+    counts = [min(CHUNK_ACCOUNT_COUNT, account_count - start) for start in starts]
+    # The manifest's length varies, but that of the chunks follows from their accounts.
+    sizes = [(8 + 32 * count, 8 + 16 * count + 32 * sum(divmod(count, 64))) for count in counts]
+    index_bytes = 8 * len(counts) + 4 * count_buckets(account_count) + 8 * account_count
+    offset = len(content) - index_bytes - sum(map(sum, sizes))
+    accounts: list[tuple[str, int]] = []
+    for count, (address_bytes, account_bytes) in zip(counts, sizes, strict=True):
+        keys = struct.unpack_from("32s" * count, content, offset + 8)
+        balances = struct.unpack_from("<" + "Q8x" * count, content, offset + address_bytes + 8)
+        accounts.extend(zip(map(encode_address, keys), balances, strict=True))
+        offset += address_bytes + account_bytes
+    return accounts
+
+
+def count_buckets(account_count: int) -> int:
+    return -(-account_count // BUCKET_ACCOUNT_COUNT)
 
 
 def compute_list_root(nodes: list[bytes]) -> bytes:
@@ -121,34 +135,64 @@ def parse_key(key: Json) -> tuple[int, int, int, int]:
     return key["master_height"], key["source_shard"], key["source_height"], key["index_in_slice"]
 
 
+def compute_key(address: bytes) -> int:
+    state = KEY_MULTIPLIER
+    for word in struct.unpack("<4Q", address):
+        state = (state ^ word) * KEY_MULTIPLIER % 2**64
+        state ^= state >> 32
+    return state * KEY_MULTIPLIER % 2**64 >> 32
+
+
+def hash_buckets(addresses: list[bytes]) -> list[bytes]:
+    """Returns the leaves of the index of `addresses`, which are in order of creation."""
+    buckets = [b""] * count_buckets(len(addresses))
+    modulus = 1 << (len(buckets) - 1).bit_length()
+    entries = ((compute_key(address), address, index) for index, address in enumerate(addresses))
+    for key, _, index in sorted(entries):
+        bucket_index = key % modulus if key % modulus < len(buckets) else key % (modulus // 2)
+        buckets[bucket_index] += struct.pack("<II", index, key)
+    return [blake3(bucket).digest() for bucket in buckets]
+
+
+def compute_column_root(leaves: list[bytes], chunk_level: int) -> bytes:
+    nodes, level = b"".join(leaves), 0
+    while len(nodes) > 32 or level < chunk_level:
+        inputs = (nodes[offset : offset + 128] for offset in range(0, len(nodes), 128))
+        nodes = b"".join(blake3(children.ljust(128, b"\0")).digest() for children in inputs)
+        level += 1
+    return nodes or ZERO_HASH
+
+
+def hash_accounts(encodings: list[bytes]) -> bytes:
+    """Returns the leaf of up to 16 accounts."""
+    leaf = b"".join(encoding[1:17] for encoding in encodings).ljust(16 * LEAF_ACCOUNT_COUNT, b"\0")
+    extensions = [encoding[21:] for encoding in encodings]
+    if any(extensions):
+        hashes = (blake3(content).digest() if content else ZERO_HASH for content in extensions)
+        leaf += b"".join(hashes).ljust(32 * LEAF_ACCOUNT_COUNT, b"\0")
+    return blake3(leaf).digest()
+
+
 class StateTree:
-    """One shard's leaves, in order of creation, and the buckets of its addresses."""
+    """One shard's encoded accounts, in order of creation."""
 
     def __init__(self) -> None:
-        self.leaves: dict[str, bytes] = {}
-        self.buckets = [ZERO_HASH] * BUCKET_COUNT
-        self.addresses_root: bytes | None = None
+        self.encodings: dict[str, bytes] = {}
+        self.addresses: list[bytes] = []
+        # The roots of the addresses and of the index, or None after a new account.
+        self.address_roots: bytes | None = None
 
     def set_account(self, address: str, encoding: bytes) -> None:
-        if len(encoding) > 31:
-            value = b"\xff" + blake3(encoding).digest()[:31]
-        else:
-            value = bytes([len(encoding)]) + encoding.ljust(31, b"\0")
-        key = decode_address(address)
-        if address not in self.leaves:
-            index = int.from_bytes(key[8:10], "little") % BUCKET_COUNT
-            self.buckets[index] = blake3(self.buckets[index] + key).digest()
-            self.addresses_root = None
-        self.leaves[address] = key + value
-
-    def compute_addresses_root(self) -> bytes:
-        self.addresses_root = self.addresses_root or compute_list_root(self.buckets)
-        return self.addresses_root
+        if address not in self.encodings:
+            self.addresses.append(decode_address(address))
+            self.address_roots = None
+        self.encodings[address] = encoding
 
     def compute_root(self) -> bytes:
-        level = b"".join(self.leaves.values())
-        while len(level) > 32:
-            # Two leaves and four nodes both have 128 bytes.
-            nodes = (level[offset : offset + 128] for offset in range(0, len(level), 128))
-            level = b"".join(blake3(node.ljust(128, b"\0")).digest() for node in nodes)
-        return level or ZERO_HASH
+        if self.address_roots is None:
+            index_root = compute_column_root(hash_buckets(self.addresses), 4)
+            self.address_roots = compute_column_root(self.addresses, 7) + index_root
+        encodings = list(self.encodings.values())
+        starts = range(0, len(encodings), LEAF_ACCOUNT_COUNT)
+        leaves = [hash_accounts(encodings[start : start + LEAF_ACCOUNT_COUNT]) for start in starts]
+        return blake3(compute_column_root(leaves, 5) + self.address_roots).digest()

@@ -207,7 +207,6 @@ class Ledger:
         pool = get_fee_pool(shard)
         self.total_fees[pool] += header["fees"]
         self.report.require(header["total_fees"] == self.total_fees[pool], "header_totals", header)
-        self.check_hashes(block, addresses_root=self.trees[shard].compute_addresses_root())
         for name in ("is_shard_congested", "congested_accounts", "forwarding_edges"):
             self.report.statistics[f"blocks_with_{name}"] += bool(header["progress"][name])
         self.report.statistics[f"blocks_of_epoch_{header['epoch']}"] += 1

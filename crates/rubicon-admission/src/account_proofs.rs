@@ -14,10 +14,10 @@ use crate::{
 
 /// The accounts that one response proves while it holds the state's lock.
 const MAX_PROVED_ACCOUNTS: usize = 1024;
-/// The addresses of an absence proof that are read under one lock. Only a shard of over 7 million
-/// accounts, or a bucket that someone has filled on purpose, needs a second step.
-const STEP_ADDRESS_COUNT: usize = 2048;
-/// The time between two steps. It limits long proofs to 16 MB per second and shard.
+/// A larger bucket is one that someone has filled on purpose. Its absence proofs are rate-limited.
+const MAX_SHORT_BUCKET_BYTES: usize = 16 << 10;
+const STEP_BYTES: usize = 64 << 10;
+/// The delay for each [`STEP_BYTES`] of a long proof. It limits long proofs to 16 MB per second and shard.
 const STEP_DELAY: Duration = Duration::from_millis(4);
 
 impl<A: Application> Admission<A> {
@@ -30,12 +30,12 @@ impl<A: Application> Admission<A> {
             .prove_accounts([address].into(), ByteBudget(usize::MAX))
             .await?;
         match evidence.accounts.is_empty() {
-            true => self.prove_in_steps(address).await,
+            true => self.prove_after_delay(address).await,
             false => Ok(evidence),
         }
     }
 
-    /// Proves the first of `addresses` that fit `budget` and need one step each, in the newest final state.
+    /// Proves the first of `addresses` that fit `budget` and need no long proof, in the newest final state.
     pub(crate) async fn prove_accounts(
         &self,
         addresses: BTreeSet<Address>,
@@ -43,7 +43,12 @@ impl<A: Application> Admission<A> {
     ) -> Result<AccountEvidence, EvidenceError> {
         let read_accounts = |state: &ShardState<A::Executor>, master_height| {
             let accounts = (addresses.into_iter().take(MAX_PROVED_ACCOUNTS))
-                .map_while(|address| Some((address, prove_in_one_step(state, &address)?)))
+                .map_while(|address| {
+                    Some((
+                        address,
+                        prove_entry(state, &address, MAX_SHORT_BUCKET_BYTES)?,
+                    ))
+                })
                 .take_while(|entry| budget.reserve_item(entry))
                 .collect();
             (accounts, state.final_header().clone(), master_height)
@@ -71,33 +76,24 @@ impl<A: Application> Admission<A> {
             .await
     }
 
-    /// Builds a long absence proof, and releases the state's lock between its steps.
-    async fn prove_in_steps(&self, address: Address) -> Result<AccountEvidence, EvidenceError> {
+    /// Builds a long absence proof, after a delay in proportion to its size.
+    async fn prove_after_delay(&self, address: Address) -> Result<AccountEvidence, EvidenceError> {
         let (runtime, shard) = (&self.context.runtime, &self.context.shard);
         let permit = self.long_proofs.acquire_proof_permit(self.client_id);
         let guard = runtime.timeout(READ_TIMEOUT, permit).await;
         let _guard = guard.ok_or(EvidenceError::Busy(shard.shard()))?;
-        let start_proof = |state: &ShardState<A::Executor>, master_height| {
-            // The account may have been created meanwhile.
-            let entry = prove_in_one_step(state, &address)
-                .ok_or_else(|| state.start_absence_proof(&address));
-            (entry, state.final_header().clone(), master_height)
+        let read = shard.read_state(|state, _| state.estimate_bucket_bytes(&address));
+        let bucket_bytes = read.await.ok_or_else(|| self.describe_lag())?;
+        for _ in 0..bucket_bytes.div_ceil(STEP_BYTES) {
+            let _step_guard = self.long_proofs.acquire_step_lock().await;
+            runtime.sleep(STEP_DELAY).await;
+        }
+        let read_entry = |state: &ShardState<A::Executor>, master_height| {
+            let entry = prove_entry(state, &address, usize::MAX)?;
+            Some((entry, state.final_header().clone(), master_height))
         };
-        let read = shard.read_state(start_proof).await;
+        let read = shard.read_state(read_entry).await.flatten();
         let (entry, header, master_height) = read.ok_or_else(|| self.describe_lag())?;
-        let entry = match entry {
-            Ok(entry) => entry,
-            Err(mut proof) => loop {
-                let _step_guard = self.long_proofs.acquire_step_lock().await;
-                runtime.sleep(STEP_DELAY).await;
-                let state = (shard.lock_state().await)
-                    .filter(|state| state.final_header().height >= header.height)
-                    .ok_or_else(|| self.describe_lag())?;
-                if state.extend_absence_proof(&mut proof, STEP_ADDRESS_COUNT) {
-                    break AccountEntry::Absent(proof.finish());
-                }
-            },
-        };
         self.add_header_proof(vec![(address, entry)], &header, master_height)
             .await
     }
@@ -125,15 +121,14 @@ fn prove_presence<E: Executor>(state: &ShardState<E>, address: &Address) -> Opti
     ))
 }
 
-/// Returns `None` for an absent account whose bucket has over [`STEP_ADDRESS_COUNT`] addresses.
-fn prove_in_one_step<E: Executor>(
+/// Returns `None` for an absent account whose bucket exceeds `max_bucket_bytes`, and if a stored address is damaged.
+fn prove_entry<E: Executor>(
     state: &ShardState<E>,
     address: &Address,
+    max_bucket_bytes: usize,
 ) -> Option<AccountEntry> {
-    if let Some(entry) = prove_presence(state, address) {
-        return Some(entry);
-    }
-    let mut proof = state.start_absence_proof(address);
-    let is_complete = state.extend_absence_proof(&mut proof, STEP_ADDRESS_COUNT);
-    is_complete.then(|| AccountEntry::Absent(proof.finish()))
+    prove_presence(state, address).or_else(|| {
+        let is_short = state.estimate_bucket_bytes(address) <= max_bucket_bytes;
+        (is_short.then(|| state.prove_final_absence(address))?).map(AccountEntry::Absent)
+    })
 }

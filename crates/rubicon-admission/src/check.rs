@@ -85,7 +85,8 @@ pub(crate) async fn check_batch<A: Application>(
     );
     let engine = context.shard.get_latest_engine();
     let read_senders = |state: &ShardState<A::Executor>| {
-        for (check, account) in checks.iter_mut().zip(state.get_final_accounts(&senders)) {
+        let accounts = state.get_final_accounts(&senders);
+        for (check, account) in checks.iter_mut().zip(accounts.iter().map(Option::as_ref)) {
             let Candidate {
                 external,
                 summary,

@@ -176,6 +176,7 @@ impl<A: Application> Admission<A> {
         let (summary, mut next_sequence) = (ExternalSummary::new::<A>(external), None);
         let state_block = read_final_state(&self.context.shard, |state| {
             let account = state.get_final_account(&A::Executor::get_sender(external));
+            let account = account.as_ref();
             next_sequence = account.map(|account| A::get_next_sequence(account, external));
         })
         .await?;

@@ -313,7 +313,7 @@ impl<A: Application> AdmissionPipeline<A> {
         read_final_state(&self.context.shard, |state| {
             balance = (state.get_final_account(&A::Executor::get_sender(external)))
                 .map_or(0, |account| {
-                    A::read_sender(engine.executor(), account, external).balance
+                    A::read_sender(engine.executor(), &account, external).balance
                 });
         })
         .await;

@@ -13,19 +13,15 @@ use rubicon_ledger::{
     Action, ActionKind, FULL_SHARE_BASIS_POINTS, Issuance, KeySet, MAX_FORWARD_HOPS, Outcome,
     SignedPayment, Transfer, TransferKind, get_fee_pool,
 };
-use rubicon_types::{
-    Address, Charge, Genesis, Hash, MoneyConfig, Revision, Revisions, ShardId, merkle, state_tree,
-};
+use rubicon_types::{Address, Charge, Genesis, Hash, MoneyConfig, Revision, Revisions, ShardId};
 
-use crate::state_root::compute_state_root;
+use crate::state_root::{StateEntry, compute_state_root};
 
-const EXTENSIONS_FLAG: u8 = 16;
 const CLOSED_TAG: u8 = 1;
 const FORWARDING_TAG: u8 = 2;
 const ISSUANCE_TAG: u8 = 4;
 const KEYS_TAG: u8 = 5;
 const KEY_COUNTER_TAG: u8 = 6;
-const ADDRESS_BUCKET_COUNT: usize = 4096;
 
 /// Whether the y coordinate of `address`, modulo 2^255 - 19, is that of a point of small order.
 fn has_small_order(address: &Address) -> bool {
@@ -224,25 +220,16 @@ impl Ledger {
 
     /// Returns the state root, assuming that no account has an execution digest.
     pub fn compute_state_root(&self) -> Hash {
-        let mut leaves = vec![[0; state_tree::LEAF_BYTES]; self.accounts.len()];
-        let mut encoding = Vec::new();
+        let mut entries = vec![StateEntry::default(); self.accounts.len()];
         for (address, account) in &self.accounts {
-            let extensions = self.encode_extensions(address);
-            encoding.clear();
-            encoding.push(if extensions.is_empty() {
-                0
-            } else {
-                EXTENSIONS_FLAG
-            });
-            encoding.extend(account.balance.to_le_bytes());
-            encoding.extend(account.next_sequence.to_le_bytes());
-            if !extensions.is_empty() {
-                encoding.extend((extensions.len() as u32).to_le_bytes());
-                encoding.extend(extensions);
-            }
-            leaves[account.index] = state_tree::encode_leaf(address, &encoding);
+            entries[account.index] = StateEntry {
+                address: *address,
+                balance: account.balance,
+                next_sequence: account.next_sequence,
+                extension_bytes: self.encode_extensions(address),
+            };
         }
-        compute_state_root(leaves)
+        compute_state_root(&entries)
     }
 
     fn encode_extensions(&self, address: &Address) -> Vec<u8> {
@@ -288,22 +275,6 @@ impl Ledger {
             );
         }
         bytes
-    }
-
-    pub fn compute_addresses_root(&self) -> Hash {
-        let mut addresses: Vec<_> = self
-            .accounts
-            .iter()
-            .map(|(address, account)| (account.index, address.0))
-            .collect();
-        addresses.sort_unstable_by_key(|(index, _)| *index);
-        let mut buckets = vec![Hash::ZERO; ADDRESS_BUCKET_COUNT];
-        for (_, address) in addresses {
-            let index =
-                (usize::from(address[8]) + 256 * usize::from(address[9])) % ADDRESS_BUCKET_COUNT;
-            buckets[index] = Hash::of([buckets[index].0, address].as_flattened());
-        }
-        merkle::Tree::new(buckets).root()
     }
 
     fn is_authorized(&self, payment: &SignedPayment) -> bool {

@@ -1,24 +1,61 @@
-//! Computes a state root from all of its leaves.
+//! Computes a state root from all accounts at once, without the engine's incremental structures.
 
 use rubicon_types::{
-    Hash, merkle,
-    state_tree::{ARITY, LEAF_BYTES, LEAVES_PER_NODE},
+    Address, Hash,
+    absence::{compute_key, count_buckets, encode_entry, get_bucket_index},
+    state_tree::{Column, LEAF_ACCOUNT_COUNT, combine_roots, compute_tree_root, hash_extensions},
 };
 
-const HASH_BYTES: usize = size_of::<Hash>();
-
-/// Returns the root over `leaves`, which are in order of creation.
-pub(crate) fn compute_state_root(leaves: Vec<[u8; LEAF_BYTES]>) -> Hash {
-    let mut level = hash_level::<{ LEAVES_PER_NODE * LEAF_BYTES }>(leaves.into_flattened());
-    while level.len() > 1 {
-        level =
-            hash_level::<{ ARITY * HASH_BYTES }>(level.iter().flat_map(|node| node.0).collect());
-    }
-    level.first().copied().unwrap_or(Hash::ZERO)
+/// What the state root has of one account.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct StateEntry {
+    pub address: Address,
+    pub balance: u64,
+    pub next_sequence: u64,
+    pub extension_bytes: Vec<u8>,
 }
 
-/// Pads `children` with zeros, and hashes each `N` bytes into a parent.
-fn hash_level<const N: usize>(mut children: Vec<u8>) -> Vec<Hash> {
-    children.resize(children.len().next_multiple_of(N), 0);
-    merkle::hash_blocks::<N>(children.as_chunks().0)
+/// Returns the root over `entries`, which are in order of creation.
+pub(crate) fn compute_state_root(entries: &[StateEntry]) -> Hash {
+    let compute_root = |column: Column, leaves: Vec<Hash>| {
+        compute_tree_root(leaves, column.get_root_level(entries.len() as u64))
+    };
+    let account_leaves = entries.chunks(LEAF_ACCOUNT_COUNT).map(hash_accounts);
+    let address_leaves = entries.iter().map(|entry| Hash(entry.address.0));
+    combine_roots(
+        compute_root(Column::Accounts, account_leaves.collect()),
+        compute_root(Column::Addresses, address_leaves.collect()),
+        compute_root(Column::Index, hash_buckets(entries)),
+    )
+}
+
+fn hash_accounts(entries: &[StateEntry]) -> Hash {
+    let numbers = (entries.iter()).flat_map(|entry| [entry.balance, entry.next_sequence]);
+    let mut input = Vec::from_iter(numbers.flat_map(u64::to_le_bytes));
+    input.resize(16 * LEAF_ACCOUNT_COUNT, 0);
+    if entries
+        .iter()
+        .any(|entry| !entry.extension_bytes.is_empty())
+    {
+        input.extend((entries.iter()).flat_map(|entry| hash_extensions(&entry.extension_bytes).0));
+        input.resize((16 + 32) * LEAF_ACCOUNT_COUNT, 0);
+    }
+    Hash::of(&input)
+}
+
+fn hash_buckets(entries: &[StateEntry]) -> Vec<Hash> {
+    let bucket_count = count_buckets(entries.len());
+    let mut buckets = vec![Vec::new(); bucket_count];
+    for (index, entry) in (0u32..).zip(entries) {
+        let key = compute_key(&entry.address);
+        buckets[get_bucket_index(key, bucket_count)].push((key, &entry.address, index));
+    }
+    let hash_bucket = |mut bucket: Vec<(u32, &Address, u32)>| {
+        bucket.sort_unstable();
+        let encodings = bucket
+            .iter()
+            .map(|&(key, _, index)| encode_entry(index, key));
+        Hash::of(Vec::from_iter(encodings).as_flattened())
+    };
+    buckets.into_iter().map(hash_bucket).collect()
 }

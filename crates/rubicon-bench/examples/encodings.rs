@@ -241,7 +241,7 @@ fn main() -> Result<()> {
             id,
             engine: PaymentsEngine::new(Payments::new(&config), id, &config),
             state: PaymentsState::from_genesis_accounts(id, accounts),
-            directory: AccountDirectory::with_index(),
+            directory: AccountDirectory::default(),
             queue: InboundQueue::new(),
             payments: Vec::new(),
             dictionary: StreamDictionary::default(),

@@ -1,10 +1,10 @@
 //! The shards' opening accounts and their snapshots.
 
-use std::path::Path;
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rubicon_engine::{AccountOf, Application, ShardState};
+use rubicon_engine::{AccountOf, Application, MemoryAddresses, ShardState};
 use rubicon_ledger::{Account, PaymentsState, TestAccounts};
 use rubicon_node::get_snapshot_path;
 use rubicon_types::{AccountState, Address, Hash, Header, ShardId, ShardSet};
@@ -71,7 +71,8 @@ fn encode_state<A: Application>(
         .map(|(_, account)| A::summarize_account(account).balance);
     let supply = (balances.try_fold(0, u64::checked_add))
         .with_context(|| format!("the balances of shard {shard} exceed {}", u64::MAX))?;
-    let state = ShardState::<A::Executor>::try_from_genesis_accounts(shard, accounts)?;
+    let store = Arc::new(MemoryAddresses::default());
+    let state = ShardState::<A::Executor>::from_accounts(shard, accounts, store)?;
     let mut snapshot = Vec::new();
     state.capture_snapshot().write_to(&mut snapshot)?;
     Ok((OpeningState::new(state.final_header(), supply), snapshot))

@@ -2,10 +2,12 @@
 //!
 //! It runs no message. It keeps the position, and commits to the accounts in the current encoding.
 
+use std::sync::Arc;
+
 use rubicon_types::{Address, Hash, Header, ProcessingPosition, Progress};
 
 use crate::{
-    Block, BlockError, Engine, Executor, ShardState,
+    AddressStore, Block, BlockError, Engine, Executor, ShardState,
     hashing::StreamHasher,
     planner::Schedule,
     record::{Results, encode_record},
@@ -39,11 +41,12 @@ impl<E: Executor> Engine<E> {
     ///
     /// # Errors
     ///
-    /// Fails if `accounts`, which are in order of creation, repeat an address.
+    /// Fails if `accounts`, which are in order of creation, repeat an address, or if `store` cannot take their addresses.
     pub fn convert_state(
         &self,
         tip: OldTip,
         accounts: impl IntoIterator<Item = (Address, E::Account)>,
+        store: Arc<dyn AddressStore>,
     ) -> Result<(Block<E>, ShardState<E>), BlockError> {
         let mut header = Header {
             epoch: self.epoch,
@@ -70,7 +73,8 @@ impl<E: Executor> Engine<E> {
         };
         let body = Results::default().encode_body(&NO_CHANGES);
         header.record_hash = Hash::of(&body);
-        let state = ShardState::from_converted_accounts(header, tip.position, accounts)?;
+        let state =
+            ShardState::from_accounts(self.shard, accounts, store)?.convert(header, tip.position);
         let record = encode_record(state.final_header(), state.final_position(), &body);
         Ok((self.decode_block(record, Vec::new())?, state))
     }

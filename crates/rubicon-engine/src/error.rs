@@ -26,6 +26,14 @@ impl MissingInput {
     }
 }
 
+/// The [`AddressStore`](crate::AddressStore) returned a wrong address. It says nothing about a block's validity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("the stored addresses chunk {chunk_number} is damaged")]
+pub struct DamagedAddresses {
+    /// The chunk to pass to [`ShardState::repair_addresses`](crate::ShardState::repair_addresses).
+    pub chunk_number: u32,
+}
+
 /// A block cannot be planned.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum PlanError {
@@ -56,6 +64,9 @@ pub enum BuildError {
     /// Planning failed.
     #[error(transparent)]
     Plan(#[from] PlanError),
+    /// This replica's addresses need repair. The open block is aborted.
+    #[error(transparent)]
+    DamagedAddresses(#[from] DamagedAddresses),
     /// An input is below the minimum that the parent block sets.
     #[error("{name} is {value}; the parent block requires at least {minimum}")]
     InputTooLow {
@@ -98,6 +109,20 @@ pub enum BlockError {
     /// Planning failed.
     #[error(transparent)]
     Plan(#[from] PlanError),
+    /// This replica's addresses need repair.
+    #[error(transparent)]
+    DamagedAddresses(#[from] DamagedAddresses),
+    /// This replica could not store addresses, or read a snapshot.
+    #[error("{0}")]
+    Storage(String),
+    /// A chunk is not part of the state that it was meant for.
+    #[error("{id} does not match the state_root of block {height}")]
+    ChunkMismatch {
+        /// The chunk.
+        id: crate::ChunkId,
+        /// The height of the state.
+        height: u64,
+    },
     /// A computed value differs from the header's.
     #[error("{field} of block {height} is {expected}, but the computed value is {computed}")]
     Mismatch {
@@ -110,6 +135,12 @@ pub enum BlockError {
         /// The computed value.
         computed: String,
     },
+}
+
+impl From<std::io::Error> for BlockError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Storage(error.to_string())
+    }
 }
 
 /// A snapshot is malformed or disagrees with the header that it contains.

@@ -23,6 +23,7 @@ mod planner;
 mod prefetch;
 mod queue;
 mod record;
+mod sort;
 mod state;
 mod trace;
 mod workers;
@@ -35,13 +36,17 @@ pub use block::{Block, BlockInputs, Credit};
 pub use builder::{BuildStatus, QueueInputs};
 pub use conversion::OldTip;
 pub use engine::{BlockPlan, Engine};
-pub use error::{BlockError, BuildError, MissingInput, PlanError, SnapshotError};
+pub use error::{BlockError, BuildError, DamagedAddresses, MissingInput, PlanError, SnapshotError};
 pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext, derive_size_bounds};
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use record::decode_record_header;
 pub use rubicon_types::{
     AccountParts, AccountState, Extension, ExtensionEntry, Extensions, PlainAccount, SizeBounds,
+    state_tree::{CHUNK_ACCOUNT_COUNT, Column},
     varint,
 };
-pub use state::{AccountDirectory, PartialAbsenceProof, ShardState, StateSnapshot};
+pub use state::{
+    AccountDirectory, AddressStore, ChunkId, Manifest, MemoryAddresses, Replay, ShardState,
+    StateImport, StateSnapshot,
+};
 pub use workers::SlotPool;

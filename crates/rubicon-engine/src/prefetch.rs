@@ -25,18 +25,6 @@ pub(crate) fn prefetch_start(bytes: &[u8]) {
     prefetch_line(bytes.as_ptr().wrapping_add(LINE_BYTES).cast());
 }
 
-/// Starts loading the line that `Arc::make_mut` locks. The counts precede the value; if that
-/// layout changes, only speed suffers.
-#[inline]
-pub(crate) fn prefetch_reference_counts<T>(value: &std::sync::Arc<T>) {
-    let offset = align_of::<T>().max(size_of::<[usize; 2]>());
-    prefetch_line(
-        std::sync::Arc::as_ptr(value)
-            .cast::<i8>()
-            .wrapping_sub(offset),
-    );
-}
-
 #[cfg(target_arch = "x86_64")]
 #[inline]
 fn prefetch_line(address: *const i8) {

@@ -154,7 +154,7 @@ fn external_that_exceeds_its_declaration_has_no_effect() {
         assert_eq!(block.outcomes, expected);
         assert_eq!(
             state.get_account(&Address([1; 32])),
-            Some(&PlainAccount {
+            Some(PlainAccount {
                 balance: 2,
                 next_sequence: 0
             })

@@ -139,7 +139,7 @@ impl Reader<'_> {
 
 fn list_balances(state: &PaymentsState) -> Vec<(Address, u64)> {
     (state.capture_snapshot().accounts())
-        .map(|(address, account)| (*address, account.balance))
+        .map(|(address, account)| (address, account.balance))
         .collect()
 }
 

@@ -84,7 +84,7 @@ impl DroppedHistory {
             let state = read_plan_state(&plan, shard).await?;
             for (entry, (external, _)) in dropped.iter_mut().zip(&externals) {
                 if let Some(account) = state.get_final_account(&A::Executor::get_sender(external)) {
-                    entry.next_sequence = A::get_next_sequence(account, external);
+                    entry.next_sequence = A::get_next_sequence(&account, external);
                 }
             }
         }

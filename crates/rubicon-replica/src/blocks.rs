@@ -81,10 +81,7 @@ impl<A: Application> BlockStore<A> {
         id: ShardId,
         records: &[(RecordKey, Location)],
     ) -> Self {
-        let directory = match process.is_verifier() {
-            true => AccountDirectory::default(),
-            false => AccountDirectory::with_index(),
-        };
+        let directory = AccountDirectory::default();
         Self {
             engines: EngineSelector::new(application, process.clone(), id),
             cache: BlockCache::new(process.is_verifier()),

@@ -180,7 +180,7 @@ impl Corpus {
                     (address, present),
                     (
                         absent,
-                        AccountEntry::Absent(state.prove_final_absence(&absent)),
+                        AccountEntry::Absent(state.prove_final_absence(&absent).unwrap()),
                     ),
                 ],
             }];

@@ -26,6 +26,25 @@ pub struct PlainAccount {
 }
 
 impl PlainAccount {
+    /// The length of [`to_bytes`](Self::to_bytes).
+    pub const BYTES: usize = 16;
+
+    /// Encodes the value as `balance:u64 next_sequence:u64`.
+    #[inline]
+    pub fn to_bytes(self) -> [u8; Self::BYTES] {
+        (u128::from(self.next_sequence) << 64 | u128::from(self.balance)).to_le_bytes()
+    }
+
+    /// The inverse of [`to_bytes`](Self::to_bytes).
+    #[inline]
+    pub fn from_bytes(bytes: [u8; Self::BYTES]) -> Self {
+        let numbers = u128::from_le_bytes(bytes);
+        Self {
+            balance: numbers as u64,
+            next_sequence: (numbers >> 64) as u64,
+        }
+    }
+
     /// The length of the encoding of an account whose extensions have `extension_bytes`.
     pub const fn count_encoded_bytes(extension_bytes: usize) -> usize {
         1 + size_of::<Self>() + size_of::<u32>() + extension_bytes
@@ -57,8 +76,7 @@ pub trait AccountState: AccountParts {
     fn write_to(&self, output: &mut Vec<u8>) {
         let (plain, extensions) = self.as_parts();
         output.push(u8::from(!extensions.is_empty()) * HAS_EXTENSIONS);
-        let numbers = [plain.balance, plain.next_sequence].map(u64::to_le_bytes);
-        output.extend_from_slice(numbers.as_flattened());
+        output.extend_from_slice(&plain.to_bytes());
         if !extensions.is_empty() {
             write_extensions(extensions, output);
         }
@@ -68,10 +86,7 @@ pub trait AccountState: AccountParts {
     #[inline]
     fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
         let flags = check_flags(reader.read_u8()?, HAS_EXTENSIONS)?;
-        let plain = PlainAccount {
-            balance: reader.read_u64()?,
-            next_sequence: reader.read_u64()?,
-        };
+        let plain = PlainAccount::from_bytes(*reader.read_array()?);
         let extensions = match flags {
             0 => Extensions::default(),
             _ => read_extensions::<Self>(reader)?,
@@ -124,6 +139,20 @@ impl AccountParts for PlainAccount {
 
     fn as_parts(&self) -> (PlainAccount, &Extensions) {
         (*self, Extensions::NONE)
+    }
+}
+
+/// The plain part and the extensions in `account_bytes`, if their framing is canonical.
+pub(crate) fn split_encoding(account_bytes: &[u8]) -> Option<(&[u8; PlainAccount::BYTES], &[u8])> {
+    let (&flags, rest) = account_bytes.split_first()?;
+    let (plain, rest) = rest.split_first_chunk()?;
+    match (flags, rest.split_first_chunk()) {
+        (0, _) if rest.is_empty() => Some((plain, rest)),
+        (HAS_EXTENSIONS, Some((length, extensions @ [_, ..]))) => {
+            (u32::from_le_bytes(*length) as usize == extensions.len())
+                .then_some((plain, extensions))
+        }
+        _ => None,
     }
 }
 

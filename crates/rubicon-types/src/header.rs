@@ -89,7 +89,7 @@ pub struct Header {
     pub outcomes_root: Hash,
     /// The hash of the queue's groups, their slots and their messages.
     pub groups_hash: Hash,
-    /// The Merkle root of the accounts after this block.
+    /// The [commitment](crate::state_tree) to the accounts after this block.
     pub state_root: Hash,
     /// The hash of the processing position after this block.
     pub position_hash: Hash,
@@ -107,7 +107,7 @@ pub struct Header {
     pub bounces_root: Hash,
     /// No block up to this one bounced a credit whose queue key has a higher master height.
     pub last_bounce_master_height: u64,
-    /// The root of the [address buckets](crate::absence) after this block. Zeros at height 0.
+    /// Only in [`BlockFormat::V2`]: the root of the address buckets after this block. Otherwise zeros.
     pub addresses_root: Hash,
     /// The number of externals that run before the queue. The others run after it.
     pub leading_external_count: u32,
@@ -120,9 +120,9 @@ pub struct Header {
 /// A header starts with this `u32` plus its format. An old one starts with its epoch, which is lower.
 const FORMAT_TAG_BASE: u32 = 0xffff_ff00;
 
-/// Implements Borsh for the fields of every format, followed by those that [`BlockFormat::V1`] lacks.
+/// Implements Borsh for the fields of every format, followed by those that only the named formats have.
 macro_rules! implement_encoding {
-    ($($field:ident)*; $($added_field:ident)*) => {
+    ($($field:ident)*; $($added_field:ident: $($format:ident)|+,)*) => {
         impl BorshSerialize for Header {
             fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
                 let Self { format, epoch, $($field,)* $($added_field,)* } = self;
@@ -131,9 +131,9 @@ macro_rules! implement_encoding {
                 }
                 BorshSerialize::serialize(epoch, writer)?;
                 $(BorshSerialize::serialize($field, writer)?;)*
-                if *format != BlockFormat::V1 {
-                    $(BorshSerialize::serialize($added_field, writer)?;)*
-                }
+                $(if matches!(format, $(BlockFormat::$format)|+) {
+                    BorshSerialize::serialize($added_field, writer)?;
+                })*
                 Ok(())
             }
         }
@@ -143,9 +143,9 @@ macro_rules! implement_encoding {
                 let mut header = Self::default();
                 (header.format, header.epoch) = read_format_and_epoch(reader)?;
                 $(header.$field = BorshDeserialize::deserialize_reader(reader)?;)*
-                if header.format != BlockFormat::V1 {
-                    $(header.$added_field = BorshDeserialize::deserialize_reader(reader)?;)*
-                }
+                $(if matches!(header.format, $(BlockFormat::$format)|+) {
+                    header.$added_field = BorshDeserialize::deserialize_reader(reader)?;
+                })*
                 Ok(header)
             }
         }
@@ -156,8 +156,13 @@ implement_encoding! {
     shard height parent_hash chain_time_ms master_ref retain_from_master_height end_lt
     external_count internal_count fees account_count externals_hash outcomes_root groups_hash
     state_root position_hash record_hash diff_root destinations progress;
-    bounce_count bounces_root last_bounce_master_height addresses_root leading_external_count
-    inbound_work_budget total_fees
+    bounce_count: V2 | V5,
+    bounces_root: V2 | V5,
+    last_bounce_master_height: V2 | V5,
+    addresses_root: V2,
+    leading_external_count: V2 | V5,
+    inbound_work_budget: V2 | V5,
+    total_fees: V2 | V5,
 }
 
 fn read_format_and_epoch(reader: &mut impl io::Read) -> io::Result<(BlockFormat, u32)> {

@@ -104,7 +104,7 @@ async fn read_archived_sender(
         (header.shard.0, header.height) == (proved.block.shard, proved.block.height)
     });
     let state = reader.restore_state(header.unwrap()).await?.unwrap();
-    Ok(state.get_final_account(&proved.leaf.sender).cloned())
+    Ok(state.get_final_account(&proved.leaf.sender))
 }
 
 #[tokio::test(flavor = "multi_thread")]

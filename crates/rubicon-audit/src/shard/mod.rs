@@ -401,15 +401,6 @@ impl ShardAuditor {
             self.violations
                 .check_equal(Balance, "state_root", self.parent.state_root, expected);
         }
-        if self.parent.height > 0 {
-            let expected = self.ledger.compute_addresses_root();
-            self.violations.check_equal(
-                Balance,
-                "addresses_root",
-                self.parent.addresses_root,
-                expected,
-            );
-        }
         self.verify_signatures();
         let outbound = self.outbox.finish(|key| self.answers.is_settled(key));
         self.answers.finish(&self.ledger, &mut self.violations);

@@ -41,9 +41,6 @@ pub enum ProofError {
     /// The validators have finalized conflicting master blocks, so nothing is final.
     #[error("{0}")]
     Fork(String),
-    /// The shard's block does not commit to its set of accounts, as that of the genesis does not.
-    #[error("the absence of account {0} cannot be proved before its shard's next block")]
-    UnprovableAbsence(Address),
 }
 
 impl ProofError {
@@ -54,11 +51,7 @@ impl ProofError {
 
 impl From<ProofError> for ClientError {
     fn from(error: ProofError) -> Self {
-        let code = match error {
-            ProofError::UnprovableAbsence(_) => Code::Unavailable,
-            _ => Code::DataLoss,
-        };
-        Self::new(code, error.to_string())
+        Self::new(Code::DataLoss, error.to_string())
     }
 }
 
@@ -308,9 +301,6 @@ impl Verifier {
             let (is_valid, encoding) = match entry {
                 AccountEntry::Present(encoding, proof) => {
                     (proof.verify(header, address, encoding), Some(encoding))
-                }
-                AccountEntry::Absent(_) if header.addresses_root == Hash::ZERO => {
-                    return Err(ProofError::UnprovableAbsence(*address));
                 }
                 AccountEntry::Absent(proof) => (proof.verify(header, address), None),
             };

@@ -1,7 +1,7 @@
 //! Honest servers that cannot serve a request.
 
 use rubicon_api::evidence::{AccountEntry, AccountEvidence};
-use rubicon_client::{Client, ClientError, Code, Verifier};
+use rubicon_client::{Client, Verifier};
 use rubicon_types::{Address, absence::AbsenceProof};
 
 use crate::mock::{create_genesis, start_collators, wait_for};
@@ -15,17 +15,19 @@ async fn collator_with_an_invalid_url_is_skipped() {
 }
 
 #[test]
-fn absence_before_the_first_block_is_unavailable_and_not_invalid() {
-    let proof = AbsenceProof {
-        addresses: Vec::new(),
-        siblings: Vec::new(),
-    };
+fn absence_before_the_first_block_is_proved_by_the_genesis() {
     let evidence = AccountEvidence {
         block: None,
-        accounts: vec![(Address([7; 32]), AccountEntry::Absent(proof))],
+        accounts: vec![(
+            Address([7; 32]),
+            AccountEntry::Absent(AbsenceProof::default()),
+        )],
     };
-    let outcome = Verifier::new(create_genesis().into())
-        .verify_accounts::<rubicon_client::Account>(&evidence);
-    let error = ClientError::from(outcome.unwrap_err());
-    assert_eq!(error.code, Code::Unavailable, "{error}");
+    let mut genesis = create_genesis();
+    for account_count in [0, 1] {
+        genesis.shards[0].account_count = account_count;
+        let outcome = Verifier::new(genesis.clone().into())
+            .verify_accounts::<rubicon_client::Account>(&evidence);
+        assert_eq!(outcome.is_ok(), account_count == 0);
+    }
 }

@@ -9,7 +9,7 @@ use rubicon_master::{FinalityVerifier, HeaderProof, MasterBlock};
 use rubicon_types::{
     Address, Charge, Hash, Header, OutcomeLeaf, ProcessingPosition, TraceWriter,
     build_outcome_tree, decode, encode,
-    state_tree::{AccountProof, LEAF_BYTES, encode_leaf},
+    state_tree::{AccountProof, Column, PLAIN_LEAF_BYTES},
 };
 
 use super::{create_genesis, get_validator_key};
@@ -126,24 +126,28 @@ pub fn prove_account_at(
 ) -> GetAccountResponse {
     let mut account = Account::default();
     account.balance = balance;
-    let (encoding, sibling_leaf) = (account.to_bytes(), [0; LEAF_BYTES]);
+    let (encoding, mut leaf) = (account.to_bytes(), balance.to_le_bytes().to_vec());
+    leaf.resize(PLAIN_LEAF_BYTES, 0);
+    let create_path = |column: Column| vec![[Hash::ZERO; 3]; column.get_root_level(1)];
+    let proof = AccountProof {
+        index: 0,
+        leaf,
+        account_path: create_path(Column::Accounts),
+        address_path: create_path(Column::Addresses),
+        index_root: Hash::ZERO,
+    };
     let header = Header {
         epoch: 1,
         height,
         chain_time_ms,
         account_count: 1,
-        state_root: Hash::of([encode_leaf(address, &encoding), sibling_leaf].as_flattened()),
+        state_root: proof.compute_state_root(1, address).unwrap(),
         ..Header::default()
     };
     GetAccountResponse {
         exists: true,
         account: encoding.into(),
-        proof: encode(&AccountProof {
-            index: 0,
-            sibling_leaf,
-            siblings: Vec::new(),
-        })
-        .into(),
+        proof: encode(&proof).into(),
         header: Some((&finalize_header(header, ACCOUNT_MASTER_HEIGHT + 2 * (height % 2))).into()),
         ..GetAccountResponse::default()
     }

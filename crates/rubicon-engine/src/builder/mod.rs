@@ -170,7 +170,7 @@ impl<E: Executor> Engine<E> {
     ///
     /// # Errors
     ///
-    /// Fails if no block is open, or if its queue has not been added.
+    /// Fails if no block is open, if its queue has not been added, or if a stored address is damaged.
     pub fn finish_block(
         &self,
         state: &mut ShardState<E>,
@@ -179,7 +179,7 @@ impl<E: Executor> Engine<E> {
         if state.require_open_block()?.status.queue.is_none() {
             return Err(BuildError::CallOrder("the open block has no queue yet"));
         }
-        Ok(state.push_open_block(|block, accounts| block.finish(accounts, pool)))
+        Ok(state.push_open_block(|block, accounts| block.finish(accounts, pool))?)
     }
 
     /// Builds the block after the tip of `state` in one call, and makes it the new tip.

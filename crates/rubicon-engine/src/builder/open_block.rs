@@ -202,7 +202,6 @@ impl<E: Executor> OpenBlock<E> {
         header.bounce_count = results.bounces.as_slice().len() as u32;
         header.bounces_root = results.bounces.root();
         (header.state_root, header.account_count) = (update.state_root, update.account_count);
-        header.addresses_root = update.addresses_root;
         (header.diff_root, header.destinations) = (diff.root(), diff.destinations());
         let body = results.encode_body(&update.changes);
         header.record_hash = Hash::of(&body);

@@ -9,138 +9,81 @@
 
 use rubicon_types::{Address, ByteReader, DecodeError};
 
-use super::{
-    accounts::{Changes, Entry, Undo},
-    open::LoadedAccounts,
-    pages::PagedArray,
-};
-use crate::{
-    AccountState,
-    prefetch::{BATCH_LENGTH, pair_batches, prefetch},
-    varint,
-};
+use super::columns::Columns;
+use crate::{AccountState, prefetch::BATCH_LENGTH, varint};
 
-/// Encodes the difference between `entries` and their state before `undo_logs`, of which there
-/// must be at least one.
+/// What a block does to the accounts.
+#[derive(Debug, Default)]
+pub(super) struct Changes<A> {
+    /// The new states of existing accounts, by ascending index.
+    pub updated: Vec<(u32, A)>,
+    pub created_addresses: Vec<Address>,
+    pub created_accounts: Vec<A>,
+}
+
+/// Encodes the difference between `columns` and the `previous` states, which are by ascending index, and drops
+/// those that equal the current ones. `created` has the addresses of the last accounts.
 pub(super) fn encode_changes<A: AccountState>(
-    entries: &PagedArray<Entry<A>>,
-    undo_logs: &[Undo<A>],
+    columns: &Columns,
+    previous: &mut Vec<(u32, A)>,
+    created: &[Address],
 ) -> Vec<u8> {
-    let old_count = undo_logs[0].account_count;
-    let mut updated = Vec::with_capacity(undo_logs.iter().map(|undo| undo.accounts.len()).sum());
-    for undo in undo_logs {
-        let end = (undo.accounts).partition_point(|&(index, _)| (index as usize) < old_count);
-        updated.extend(
-            undo.accounts[..end]
-                .iter()
-                .map(|(index, old)| (*index, old)),
-        );
-    }
-    // The sort is stable, so each account's oldest state is the one that remains.
-    updated.sort_by_key(|&(index, _)| index);
-    updated.dedup_by_key(|&mut (index, _)| index);
-
-    let mut body = Vec::with_capacity(10 * updated.len() + 40 * (entries.len() - old_count));
+    let mut body = Vec::with_capacity(10 * previous.len() + 40 * created.len());
     let (mut next_index, mut updated_count) = (0, 0);
-    for (batch, upcoming) in pair_batches(&updated) {
-        (upcoming.iter()).for_each(|&(index, _)| prefetch(&entries[index as usize].account));
-        for &(index, old) in batch {
-            let account = &entries[index as usize].account;
-            if account != old {
-                varint::write(&mut body, (index - next_index).into());
-                account.write_change(old, &mut body);
-                (next_index, updated_count) = (index + 1, updated_count + 1);
+    for position in 0..previous.len() {
+        (previous.get(position + BATCH_LENGTH))
+            .inspect(|&&(index, _)| columns.plain.prefetch(index));
+        let (index, old) = &previous[position];
+        let account: A = columns.get_account(*index);
+        if account != *old {
+            varint::write(&mut body, (index - next_index).into());
+            account.write_change(old, &mut body);
+            next_index = index + 1;
+            if updated_count < position {
+                previous.swap(updated_count, position);
             }
+            updated_count += 1;
         }
     }
-    for entry in (old_count..entries.len()).map(|index| &entries[index]) {
-        body.extend_from_slice(&entry.address.0);
-        entry.account.write_change(&A::default(), &mut body);
+    previous.truncate(updated_count);
+    for (index, address) in ((columns.plain.len() - created.len()) as u32..).zip(created) {
+        body.extend_from_slice(&address.0);
+        (columns.get_account::<A>(index)).write_change(&A::default(), &mut body);
     }
     let mut output = Vec::new();
-    varint::write(&mut output, updated_count);
+    varint::write(&mut output, updated_count as u64);
     output.extend(body);
     output
 }
 
 impl<A: AccountState> Changes<A> {
-    /// The changes to the `loaded` accounts at `addresses`. `created` lists the positions of the new
-    /// ones, in order of creation.
-    pub fn select(
-        entries: &PagedArray<Entry<A>>,
-        addresses: &[Address],
-        loaded: LoadedAccounts<A>,
-        created: &[u32],
-    ) -> Self {
-        let LoadedAccounts {
-            mut accounts,
-            indexes,
-        } = loaded;
-        let create_entry = |&position: &u32| Entry {
-            address: addresses[position as usize],
-            account: (accounts[position as usize].take()).expect("the account was created"),
-        };
-        let mut changes = Self {
-            updated: Vec::with_capacity(indexes.len()),
-            created: created.iter().map(create_entry).collect(),
-        };
-        // Each key is an account's index, then its position in `accounts`.
-        let mut keys = Vec::with_capacity(indexes.len());
-        for (position, index) in (0..).zip(indexes) {
-            keys.extend(index.map(|index| u64::from(index) << 32 | position));
-        }
-        keys.sort_unstable();
-        for (batch, upcoming) in pair_batches(&keys) {
-            for &key in upcoming {
-                prefetch(&entries[(key >> 32) as usize].account);
-                prefetch(&accounts[key as u32 as usize]);
-            }
-            for &key in batch {
-                let (index, account) = ((key >> 32) as u32, accounts[key as u32 as usize].take());
-                let changed = account.filter(|account| *account != entries[index as usize].account);
-                changes
-                    .updated
-                    .extend(changed.map(|account| (index, account)));
-            }
-        }
-        changes
-    }
-
-    /// Decodes changes relative to `entries`.
-    pub fn decode(bytes: &[u8], entries: &PagedArray<Entry<A>>) -> Result<Self, DecodeError> {
-        let reader = &mut ByteReader::new(bytes);
+    /// Decodes changes relative to `columns`.
+    pub fn decode(bytes: &[u8], columns: &Columns) -> Result<Self, DecodeError> {
+        let (reader, account_count) = (&mut ByteReader::new(bytes), columns.plain.len());
         let mut changes = Self::default();
         let mut next_index = 0u64;
         let updated_count = varint::read(reader)?;
         let mut upcoming = guess_indexes::<A>(reader.remaining())
             .take(updated_count as usize)
-            .map_while(|index| entries.get(index))
-            .map(|entry| prefetch(&entry.account))
+            .take_while(|&index| index < account_count)
+            .map(|index| columns.plain.prefetch(index as u32))
             .fuse();
         upcoming.nth(BATCH_LENGTH);
         for _ in 0..updated_count {
             upcoming.next();
             let index = next_index.saturating_add(varint::read(reader)?);
-            let entry = usize::try_from(index)
-                .ok()
-                .and_then(|index| entries.get(index))
-                .ok_or_else(|| {
-                    DecodeError(format!(
-                        "changed account {index} is not below the count {}",
-                        entries.len()
-                    ))
-                })?;
-            changes
-                .updated
-                .push((index as u32, A::read_change(&entry.account, reader)?));
+            if index >= account_count as u64 {
+                return Err(DecodeError(format!(
+                    "changed account {index} is not below the count {account_count}"
+                )));
+            }
+            let account = A::read_change(&columns.get_account(index as u32), reader)?;
+            changes.updated.push((index as u32, account));
             next_index = index + 1;
         }
         while !reader.remaining().is_empty() {
-            let address = Address(*reader.read_array()?);
-            changes.created.push(Entry {
-                address,
-                account: A::read_change(&A::default(), reader)?,
-            });
+            (changes.created_addresses).push(Address(*reader.read_array()?));
+            (changes.created_accounts).push(A::read_change(&A::default(), reader)?);
         }
         Ok(changes)
     }

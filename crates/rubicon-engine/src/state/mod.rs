@@ -1,33 +1,43 @@
 //! A shard's state: the final block's, plus a stack of unfinalized blocks and an open one, with undo logs.
+//!
+//! `journal/state-layout.md` explains the [columns](rubicon_types::state_tree) and what each costs.
 
-mod accounts;
-mod buckets;
+mod address_book;
+mod address_store;
 mod changes;
+mod checkpoint;
+mod columns;
 mod directory;
+mod extension_table;
 mod index;
-mod index_filter;
 mod nodes;
 mod open;
-mod pages;
-mod snapshot;
+mod plain;
+mod replay;
 mod tree;
+mod undo;
+mod view;
 
-use std::{collections::VecDeque, fmt};
+use std::{collections::VecDeque, fmt, io, sync::Arc};
 
 use rubicon_types::{
     AbsenceProof, Address, DecodeError, Header, ProcessingPosition, ShardId,
-    state_tree::{
-        ARITY, AccountProof, LEAF_BYTES, LEAVES_PER_NODE, count_parent_levels, encode_leaf,
-    },
+    absence::compute_key,
+    state_tree::{AccountProof, Column},
 };
 
-use self::accounts::{Accounts, Changes, Entry, Hashing, Undo};
 pub(crate) use self::open::OpenAccounts;
 pub use self::{
-    buckets::PartialAbsenceProof, directory::AccountDirectory, snapshot::StateSnapshot,
+    address_store::{AddressStore, MemoryAddresses},
+    checkpoint::{ChunkId, Manifest, StateImport, StateSnapshot},
+    directory::AccountDirectory,
+    replay::Replay,
+};
+use self::{
+    changes::Changes, columns::Columns, open::OpenChanges, undo::BlockUndo, view::StateView,
 };
 use crate::{
-    AccountState, Block, BlockError, BuildError, BuildStatus, Executor, builder::OpenBlock,
+    Block, BlockError, BuildError, BuildStatus, DamagedAddresses, Executor, builder::OpenBlock,
     error::check_field,
 };
 
@@ -41,81 +51,77 @@ const NO_OPEN_BLOCK: BuildError = BuildError::CallOrder("no block is open");
 /// [`Engine::start_block`](crate::Engine::start_block). No read, proof, snapshot or clone sees it.
 ///
 /// The accounts change in place, so reads go through the undo logs of the later blocks.
+///
+/// An account whose address the [`AddressStore`] has damaged reads as missing, and has no proof. From that read
+/// until [`repair_addresses`](Self::repair_addresses), [`check_damage`](Self::check_damage) and every build fail.
 pub struct ShardState<E: Executor> {
-    accounts: Accounts<E::Account>,
+    columns: Columns,
     final_header: Header,
     final_position: ProcessingPosition,
     pending: VecDeque<PendingBlock<E::Account>>,
     open_block: Option<Box<OpenBlock<E>>>,
-    /// One per piece of the open block, oldest first.
-    open_undo_logs: Vec<Undo<E::Account>>,
-    /// The account updates of the last block that was built here.
-    last_change_count: usize,
+    open_changes: OpenChanges<E::Account>,
 }
 
 #[derive(Clone)]
 struct PendingBlock<A> {
     header: Header,
     position: ProcessingPosition,
-    /// Oldest first.
-    undo_logs: Vec<Undo<A>>,
+    undo: BlockUndo<A>,
 }
 
+/// The previous states of the accounts that a block updated, and the buckets that it changed.
+type StoredChanges<A> = (Vec<(u32, A)>, Vec<u32>);
+
 impl<E: Executor> ShardState<E> {
-    fn new(
-        accounts: Accounts<E::Account>,
-        final_header: Header,
-        final_position: ProcessingPosition,
-    ) -> Self {
+    fn new(columns: Columns, final_header: Header, final_position: ProcessingPosition) -> Self {
         Self {
-            accounts,
+            columns,
             final_header,
             final_position,
             pending: VecDeque::new(),
             open_block: None,
-            open_undo_logs: Vec::new(),
-            last_change_count: 0,
+            open_changes: OpenChanges::default(),
         }
     }
 
-    /// The state at height 0 of `shard`. The order of `accounts` determines the state root.
+    /// Like [`from_accounts`](Self::from_accounts), and keeps the addresses in memory.
     ///
     /// # Panics
     ///
-    /// Panics if an address occurs twice; [`try_from_genesis_accounts`](Self::try_from_genesis_accounts)
-    /// returns an error instead.
+    /// Panics if an address occurs twice.
     pub fn from_genesis_accounts(
         shard: ShardId,
         accounts: impl IntoIterator<Item = (Address, E::Account)>,
     ) -> Self {
-        Self::try_from_genesis_accounts(shard, accounts)
+        Self::from_accounts(shard, accounts, Arc::new(MemoryAddresses::default()))
             .expect("genesis addresses must be distinct")
     }
 
-    /// The state at height 0 of `shard`. Fails if an address occurs twice.
-    pub fn try_from_genesis_accounts(
+    /// The state at height 0 of `shard`, whose addresses go to `store`. The order of `accounts` determines the state root.
+    ///
+    /// # Errors
+    ///
+    /// Fails if an address occurs twice, or if `store` fails.
+    pub fn from_accounts(
         shard: ShardId,
         accounts: impl IntoIterator<Item = (Address, E::Account)>,
-    ) -> Result<Self, DecodeError> {
-        let entries = accounts
-            .into_iter()
-            .map(|(address, account)| Entry { address, account });
-        let accounts = Accounts::from_entries(entries).map_err(describe_duplicate)?;
-        let header = Header::genesis(shard, accounts.root(), accounts.entries.len() as u64);
-        Ok(Self::new(accounts, header, ProcessingPosition::default()))
+        store: Arc<dyn AddressStore>,
+    ) -> Result<Self, BlockError> {
+        let columns = Columns::from_accounts(accounts, store)?;
+        let header = Header::genesis(
+            shard,
+            columns.compute_state_root(),
+            columns.plain.len() as u64,
+        );
+        Ok(Self::new(columns, header, ProcessingPosition::default()))
     }
 
-    /// The state after a conversion block. This completes its `header` with the roots of `accounts`.
-    pub(crate) fn from_converted_accounts(
-        mut header: Header,
-        position: ProcessingPosition,
-        accounts: impl IntoIterator<Item = (Address, E::Account)>,
-    ) -> Result<Self, DecodeError> {
-        let accounts = Self::try_from_genesis_accounts(header.shard, accounts)?.accounts;
-        (header.state_root, header.account_count) =
-            (accounts.root(), accounts.entries.len() as u64);
-        header.addresses_root = accounts.buckets.table.tree.root();
-        Ok(Self::new(accounts, header, position))
+    /// Makes this state at height 0 that of a conversion block, and completes its `header`.
+    pub(crate) fn convert(self, mut header: Header, position: ProcessingPosition) -> Self {
+        header.state_root = self.final_header.state_root;
+        header.account_count = self.final_header.account_count;
+        Self::new(self.columns, header, position)
     }
 
     /// The header of the newest block.
@@ -147,75 +153,118 @@ impl<E: Executor> ShardState<E> {
         self.pending.len()
     }
 
-    /// The accounts' addresses in the order of their creation, from the one with index `start`.
+    fn view_final(&self) -> StateView<'_, E> {
+        StateView {
+            state: self,
+            pending_count: 0,
+            account_count: self.final_header.account_count as usize,
+        }
+    }
+
+    fn view_tip(&self) -> StateView<'_, E> {
+        StateView {
+            state: self,
+            pending_count: self.pending.len(),
+            account_count: self.tip_header().account_count as usize,
+        }
+    }
+
+    /// The unchecked addresses of the tip's accounts in the order of their creation, from the one with index `start`.
     pub fn iter_addresses(&self, start: usize) -> impl Iterator<Item = Address> {
-        let entries = &self.accounts.entries;
-        (start..entries.len()).map(|index| entries[index].address)
+        const READ_LENGTH: usize = 1024;
+        let end = self.tip_header().account_count as usize;
+        ((start..end).step_by(READ_LENGTH)).flat_map(move |index| {
+            self.columns
+                .book
+                .read_range(index..end.min(index + READ_LENGTH))
+        })
     }
 
     /// The account `address` at the tip.
-    pub fn get_account(&self, address: &Address) -> Option<&E::Account> {
-        self.get_account_before(self.pending.len(), self.accounts.find(address)?)
+    pub fn get_account(&self, address: &Address) -> Option<E::Account> {
+        self.view_tip().get_account(address)
     }
 
     /// The account `address` in the final state.
-    pub fn get_final_account(&self, address: &Address) -> Option<&E::Account> {
-        self.get_account_before(0, self.accounts.find(address)?)
+    pub fn get_final_account(&self, address: &Address) -> Option<E::Account> {
+        self.view_final().get_account(address)
     }
 
     /// Like [`get_final_account`](Self::get_final_account) for each of `addresses`, but faster.
-    pub fn get_final_accounts(&self, addresses: &[Address]) -> Vec<Option<&E::Account>> {
-        let account_count = self.final_header.account_count;
-        let mut indexes = Vec::with_capacity(addresses.len());
-        let mut accounts = Vec::with_capacity(addresses.len());
-        self.accounts.find_all(addresses, |found| {
-            let (index, account) = found
-                .filter(|&(index, _)| u64::from(index) < account_count)
-                .unzip();
-            indexes.push(index.unwrap_or(u32::MAX));
-            accounts.push(account);
-        });
-        // One log at a time keeps its filter in the cache. The oldest state is written last.
-        for undo in self.list_undo_logs(0).rev() {
-            for (account, &index) in accounts.iter_mut().zip(&indexes) {
-                if account.is_some() {
-                    *account = undo.get_account(index).or(*account);
-                }
-            }
-        }
-        accounts
+    pub fn get_final_accounts(&self, addresses: &[Address]) -> Vec<Option<E::Account>> {
+        self.view_final().get_accounts(addresses)
     }
 
     /// The proof of the account `address` against [`tip_header`](Self::tip_header).
     pub fn prove_account(&self, address: &Address) -> Option<AccountProof> {
-        self.prove_account_before(self.pending.len(), address, self.tip_header().account_count)
+        self.view_tip().prove_account(address)
     }
 
     /// The proof of the account `address` against [`final_header`](Self::final_header).
     pub fn prove_final_account(&self, address: &Address) -> Option<AccountProof> {
-        self.prove_account_before(0, address, self.final_header.account_count)
+        self.view_final().prove_account(address)
     }
 
-    /// The proof against [`final_header`](Self::final_header) that the account `address` does not
-    /// exist. It is invalid if the account exists.
-    pub fn prove_final_absence(&self, address: &Address) -> AbsenceProof {
-        let mut proof = self.start_absence_proof(address);
-        self.extend_absence_proof(&mut proof, usize::MAX);
-        proof.finish()
+    /// The proof against [`final_header`](Self::final_header) that the account `address` does not exist, if that is so.
+    pub fn prove_final_absence(&self, address: &Address) -> Option<AbsenceProof> {
+        self.view_final().prove_absence(address)
     }
 
-    /// Starts what [`prove_final_absence`](Self::prove_final_absence) does at once.
-    pub fn start_absence_proof(&self, address: &Address) -> PartialAbsenceProof {
-        let oldest_undo = self.list_undo_logs(0).next();
-        let table = oldest_undo.map_or(&self.accounts.buckets.table, |undo| &undo.bucket_table);
-        PartialAbsenceProof::new(table, address)
+    /// About the size of the bucket in the absence proof of `address`. It is 1 KiB at most, unless
+    /// someone has chosen addresses to fill that bucket.
+    pub fn estimate_bucket_bytes(&self, address: &Address) -> usize {
+        size_of_val((self.columns.book.lock_tables().index).get_bucket(compute_key(address)))
     }
 
-    /// Adds up to `max_count` addresses to `proof`, which this state or an earlier one of the shard
-    /// started. Returns whether the proof is complete.
-    pub fn extend_absence_proof(&self, proof: &mut PartialAbsenceProof, max_count: usize) -> bool {
-        let get_address = |index: usize| self.accounts.entries[index].address;
-        (self.accounts.buckets).extend_proof(proof, max_count, get_address)
+    /// Fails if an addresses chunk is known to be damaged.
+    pub fn check_damage(&self) -> Result<(), DamagedAddresses> {
+        self.columns.book.check_damage()
+    }
+
+    /// The numbers of the addresses chunks that are known to be damaged.
+    pub fn list_damaged_chunks(&self) -> Vec<u32> {
+        self.columns.book.list_damaged_chunks()
+    }
+
+    /// Reads the addresses chunk with `chunk_number` from the store, and returns whether it is intact.
+    pub fn check_addresses(&self, chunk_number: u32) -> bool {
+        let book = &self.columns.book;
+        let indexes = book.get_stored_range(chunk_number);
+        let is_intact = book.matches_pages(indexes.start, &book.read_range(indexes.clone()));
+        if !is_intact {
+            book.report_damage(indexes.start);
+        }
+        is_intact
+    }
+
+    /// Stores the untrusted `bytes` as the addresses chunk with `chunk_number`, which may come from a later state of the
+    /// shard. If the chunk was known to be damaged, this aborts the open block, which may have missed an account.
+    pub fn repair_addresses(&mut self, chunk_number: u32, bytes: &[u8]) -> Result<(), BlockError> {
+        let indexes = self.columns.book.get_stored_range(chunk_number);
+        let addresses = bytes.as_chunks().0.iter().take(indexes.len());
+        let addresses = Vec::from_iter(addresses.copied().map(Address));
+        if addresses.len() < indexes.len()
+            || !self.columns.book.matches_pages(indexes.start, &addresses)
+        {
+            let id = ChunkId {
+                column: Column::Addresses,
+                number: chunk_number,
+            };
+            let height = self.final_header.height;
+            return Err(BlockError::ChunkMismatch { id, height });
+        }
+        if self.list_damaged_chunks().contains(&chunk_number) {
+            self.abort_block();
+        }
+        match addresses.is_empty() {
+            true => Ok(()),
+            false => Ok(self.columns.book.repair_chunk(chunk_number, &addresses)?),
+        }
+    }
+
+    /// Writes the final addresses that [`finalize_oldest`](Self::finalize_oldest) could not write to the store.
+    pub fn flush_addresses(&self) -> io::Result<()> {
+        (self.columns.book).flush(self.final_header.account_count as usize)
     }
 
     /// What the open block holds, if there is one.
@@ -226,94 +275,24 @@ impl<E: Executor> ShardState<E> {
     /// Undoes the open block, if there is one.
     pub fn abort_block(&mut self) {
         self.open_block = None;
-        self.accounts
-            .revert(std::mem::take(&mut self.open_undo_logs));
+        std::mem::take(&mut self.open_changes).revert(&mut self.columns);
     }
 
     /// Drops the open block and the newest unfinalized block, each if there is one.
     pub fn revert_tip(&mut self) {
         self.abort_block();
         if let Some(block) = self.pending.pop_back() {
-            self.accounts.revert(block.undo_logs);
+            self.columns.revert(block.undo);
         }
     }
 
-    /// Makes the oldest unfinalized block final. Does nothing if there is none.
+    /// Makes the oldest unfinalized block final, and stores its new addresses. Does nothing if there is none.
     pub fn finalize_oldest(&mut self) {
         if let Some(block) = self.pending.pop_front() {
             (self.final_header, self.final_position) = (block.header, block.position);
+            // After an error the addresses stay in memory, until a later flush.
+            self.flush_addresses().ok();
         }
-    }
-
-    /// The undo logs of the pending blocks from `pending_index` on and of the open block, oldest first.
-    fn list_undo_logs(
-        &self,
-        pending_index: usize,
-    ) -> impl DoubleEndedIterator<Item = &Undo<E::Account>> {
-        let blocks = self.pending.range(pending_index..);
-        (blocks.flat_map(|block| &block.undo_logs)).chain(&self.open_undo_logs)
-    }
-
-    /// The account at `index` as it was before the pending block at `pending_index`.
-    fn get_account_before(&self, pending_index: usize, index: u32) -> Option<&E::Account> {
-        if self
-            .list_undo_logs(pending_index)
-            .next()
-            .is_some_and(|undo| index as usize >= undo.account_count)
-        {
-            return None;
-        }
-        let previous = self
-            .list_undo_logs(pending_index)
-            .find_map(|undo| undo.get_account(index));
-        previous.or_else(|| Some(&self.accounts.entries.get(index as usize)?.account))
-    }
-
-    fn prove_account_before(
-        &self,
-        pending_index: usize,
-        address: &Address,
-        account_count: u64,
-    ) -> Option<AccountProof> {
-        let index = self
-            .accounts
-            .find(address)
-            .filter(|&index| u64::from(index) < account_count)?;
-        let sibling_leaf =
-            self.get_account_before(pending_index, index ^ 1)
-                .map_or([0; LEAF_BYTES], |account| {
-                    let mut encoding = Vec::new();
-                    account.write_to(&mut encoding);
-                    encode_leaf(
-                        &self.accounts.entries[index as usize ^ 1].address,
-                        &encoding,
-                    )
-                });
-        // A node that a pending block added is in its undo log as zeros.
-        let get_node = |level: usize, node: u32| {
-            let previous = self
-                .list_undo_logs(pending_index)
-                .find_map(|undo| undo.tree.get_node(level, node));
-            previous
-                .copied()
-                .unwrap_or_else(|| self.accounts.tree.get_node(level, node))
-        };
-        let get_siblings = |level: usize| {
-            let node = index / LEAVES_PER_NODE as u32 / (ARITY as u32).pow(level as u32);
-            let first = node - node % ARITY as u32;
-            std::array::from_fn(|offset| {
-                let sibling = first + offset as u32;
-                get_node(level, sibling + u32::from(sibling >= node))
-            })
-        };
-        let siblings = (0..count_parent_levels(account_count))
-            .map(get_siblings)
-            .collect();
-        Some(AccountProof {
-            index: index.into(),
-            sibling_leaf,
-            siblings,
-        })
     }
 
     pub(crate) fn replace_open_block(&mut self, block: OpenBlock<E>) {
@@ -329,9 +308,8 @@ impl<E: Executor> ShardState<E> {
         &mut self,
     ) -> Result<(&mut OpenBlock<E>, OpenAccounts<'_, E::Account>), BuildError> {
         let accounts = OpenAccounts {
-            accounts: &mut self.accounts,
-            undo_logs: &mut self.open_undo_logs,
-            expected_change_count: self.last_change_count,
+            columns: &mut self.columns,
+            changes: &mut self.open_changes,
         };
         Ok((self.open_block.as_mut().ok_or(NO_OPEN_BLOCK)?, accounts))
     }
@@ -340,21 +318,44 @@ impl<E: Executor> ShardState<E> {
     pub(crate) fn push_open_block(
         &mut self,
         finish: impl FnOnce(OpenBlock<E>, OpenAccounts<'_, E::Account>) -> Block<E>,
-    ) -> Block<E> {
-        let mut undo_logs = std::mem::take(&mut self.open_undo_logs);
+    ) -> Result<Block<E>, DamagedAddresses> {
         let accounts = OpenAccounts {
-            accounts: &mut self.accounts,
-            undo_logs: &mut undo_logs,
-            expected_change_count: 0,
+            columns: &mut self.columns,
+            changes: &mut self.open_changes,
         };
         let block = finish(*self.open_block.take().expect("a block is open"), accounts);
-        self.last_change_count = undo_logs.iter().map(|undo| undo.accounts.len()).sum();
         self.pending.push_back(PendingBlock {
             header: block.header.clone(),
             position: block.position.clone(),
-            undo_logs,
+            undo: (self.open_changes.undo.take()).expect("the accounts were finished"),
         });
-        block
+        self.check_damage().inspect_err(|_| self.revert_tip())?;
+        Ok(block)
+    }
+
+    /// Stores the encoded `changes` of the block with `header`, without hashing. On an error nothing changes.
+    fn store_changes(
+        &mut self,
+        header: &Header,
+        changes: &[u8],
+    ) -> Result<StoredChanges<E::Account>, BlockError> {
+        let mut changes = Changes::decode(changes, &self.columns)?;
+        let account_count = (self.columns.plain.len() + changes.created_accounts.len()) as u64;
+        check_field(
+            "account_count",
+            header.height,
+            header.account_count,
+            account_count,
+        )?;
+        let mut changed_buckets = Vec::new();
+        (self
+            .columns
+            .book
+            .insert(&changes.created_addresses, &mut changed_buckets))
+        .map_err(describe_duplicate)?;
+        self.columns.swap_accounts(&mut changes.updated);
+        self.columns.append_accounts(&changes.created_accounts);
+        Ok((changes.updated, changed_buckets))
     }
 
     /// Pushes the block with `header` from its encoded `changes`, if they give its state root.
@@ -365,48 +366,35 @@ impl<E: Executor> ShardState<E> {
         changes: &[u8],
     ) -> Result<(), BlockError> {
         self.abort_block();
-        let changes = Changes::decode(changes, &self.accounts.entries)?;
-        let account_count = (self.accounts.entries.len() + changes.created.len()) as u64;
-        check_field(
-            "account_count",
-            header.height,
-            header.account_count,
-            account_count,
-        )?;
-        let undo_logs = vec![
-            self.accounts
-                .apply(changes, Hashing::Complete)
-                .map_err(describe_duplicate)?,
-        ];
-        if let Err(error) = check_field(
-            "state_root",
-            header.height,
-            header.state_root,
-            self.accounts.root(),
-        ) {
-            self.accounts.revert(undo_logs);
+        let parent_count = self.columns.plain.len();
+        let (previous, changed_buckets) = self.store_changes(&header, changes)?;
+        let undo = (self.columns).hash_block(parent_count, previous, changed_buckets);
+        let state_root = self.columns.compute_state_root();
+        if let Err(error) = check_field("state_root", header.height, header.state_root, state_root)
+        {
+            self.columns.revert(undo);
+            self.check_damage()?;
             return Err(error);
         }
         self.pending.push_back(PendingBlock {
             header,
             position,
-            undo_logs,
+            undo,
         });
         Ok(())
     }
 }
 
-/// Shares the accounts and tree copy-on-write, and copies the index.
+/// Copies everything but the stored addresses. The clone keeps any further ones in memory.
 impl<E: Executor> Clone for ShardState<E> {
     fn clone(&self) -> Self {
         let mut state = Self {
-            accounts: self.accounts.clone(),
+            columns: self.columns.clone(),
             final_header: self.final_header.clone(),
             final_position: self.final_position.clone(),
             pending: self.pending.clone(),
             open_block: None,
-            open_undo_logs: self.open_undo_logs.clone(),
-            last_change_count: self.last_change_count,
+            open_changes: self.open_changes.clone(),
         };
         state.abort_block();
         state
@@ -421,14 +409,6 @@ impl<E: Executor> fmt::Debug for ShardState<E> {
             .field("pending_count", &self.pending.len())
             .finish_non_exhaustive()
     }
-}
-
-/// The value at `index` in `entries`, which are sorted by index.
-fn find_by_index<T>(entries: &[(u32, T)], index: u32) -> Option<&T> {
-    let position = entries
-        .binary_search_by_key(&index, |&(index, _)| index)
-        .ok()?;
-    Some(&entries[position].1)
 }
 
 fn describe_duplicate(address: Address) -> DecodeError {

@@ -1,10 +1,10 @@
-//! One level of the state tree, laid out so that a parent is hashed straight from its children.
+//! One level of a column's tree, laid out so that a parent is hashed straight from its children.
 
 use rubicon_types::{Hash, state_tree::ARITY};
 
 /// The size of every node's input.
 pub(super) const NODE_INPUT_BYTES: usize = ARITY * size_of::<Hash>();
-const GROUPS_PER_PAGE: usize = 128;
+const GROUPS_PER_PAGE: usize = 32;
 
 /// The children of one parent, in exactly two cache lines.
 #[derive(Clone, Copy, Debug)]
@@ -13,12 +13,28 @@ struct SiblingGroup([u8; NODE_INPUT_BYTES]);
 
 /// The nodes in pages, so that growth moves none. Nodes beyond the length are zeros.
 #[derive(Clone, Debug, Default)]
-pub(super) struct NodeArray {
+pub(crate) struct NodeArray {
     pages: Vec<Box<[SiblingGroup; GROUPS_PER_PAGE]>>,
     length: usize,
 }
 
 impl NodeArray {
+    pub fn from_nodes(nodes: &[Hash]) -> Self {
+        let mut array = Self::default();
+        array.resize(nodes.len());
+        for (index, node) in nodes.iter().enumerate() {
+            array.replace_node(index, *node);
+        }
+        array
+    }
+
+    /// Moves `other` to the end. The last page must be full, as it is after the nodes of whole chunks.
+    pub fn append(&mut self, mut other: Self) {
+        assert_eq!(self.length, self.pages.len() * GROUPS_PER_PAGE * ARITY);
+        self.pages.append(&mut other.pages);
+        self.length += other.length;
+    }
+
     pub fn len(&self) -> usize {
         self.length
     }

@@ -1,31 +1,53 @@
-//! The accounts of an open block. Each piece changes them in place, and adds an undo log.
+//! The accounts of an open block. Each piece changes them in place; they are sorted, indexed and hashed once, at the end.
 
+use foldhash::HashMap;
 use rubicon_types::{Address, Hash};
 
 use super::{
-    accounts::{Accounts, Changes, Hashing, Undo},
+    address_book::LOOKUP_BATCH_LENGTH,
     changes::encode_changes,
+    columns::Columns,
+    index::NO_INDEX,
+    undo::{AccountLog, BlockUndo},
 };
-use crate::AccountState;
+use crate::{AccountState, sort::sort_by_upper_half};
+
+/// What the open block has done to the columns.
+#[derive(Clone, Debug, Default)]
+pub(super) struct OpenChanges<A> {
+    /// One per piece, oldest first.
+    pub logs: Vec<AccountLog<A>>,
+    /// The addresses of the new accounts, which are not in the book yet.
+    created: Vec<Address>,
+    created_indexes: HashMap<Address, u32>,
+    /// See [`OpenAccounts::finish`].
+    pub undo: Option<BlockUndo<A>>,
+}
+
+impl<A: AccountState> OpenChanges<A> {
+    pub fn revert(self, columns: &mut Columns) {
+        for mut log in self.logs.into_iter().rev() {
+            columns.swap_accounts(&mut log.entries);
+        }
+        columns.truncate_accounts(columns.plain.len() - self.created.len());
+    }
+}
 
 /// Write access to the accounts for the open block.
 pub(crate) struct OpenAccounts<'a, A> {
-    pub(super) accounts: &'a mut Accounts<A>,
-    pub(super) undo_logs: &'a mut Vec<Undo<A>>,
-    /// A guess at the number of accounts that the block changes. It affects only speed.
-    pub(super) expected_change_count: usize,
+    pub(super) columns: &'a mut Columns,
+    pub(super) changes: &'a mut OpenChanges<A>,
 }
 
 /// Copies of the accounts that a schedule names, for execution.
 pub(crate) struct LoadedAccounts<A> {
     pub accounts: Vec<Option<A>>,
-    pub(super) indexes: Vec<Option<u32>>,
+    indexes: Vec<u32>,
 }
 
 /// What a block's header and record say about its accounts.
 pub(crate) struct StateUpdate {
     pub state_root: Hash,
-    pub addresses_root: Hash,
     pub account_count: u64,
     /// The encoded changes.
     pub changes: Vec<u8>,
@@ -33,16 +55,22 @@ pub(crate) struct StateUpdate {
 
 impl<A: AccountState> OpenAccounts<'_, A> {
     pub fn load_accounts(&self, addresses: &[Address]) -> LoadedAccounts<A> {
-        let mut loaded = LoadedAccounts {
-            accounts: Vec::with_capacity(addresses.len()),
-            indexes: Vec::with_capacity(addresses.len()),
-        };
-        self.accounts.find_all(addresses, |found| {
-            let (index, account) = found.unzip();
-            loaded.indexes.push(index);
-            loaded.accounts.push(account.cloned());
-        });
-        loaded
+        let (columns, created_indexes) = (&*self.columns, &self.changes.created_indexes);
+        let mut accounts = Vec::with_capacity(addresses.len());
+        let mut indexes = vec![NO_INDEX; addresses.len()];
+        let batches = indexes.chunks_mut(LOOKUP_BATCH_LENGTH);
+        for (addresses, indexes) in addresses.chunks(LOOKUP_BATCH_LENGTH).zip(batches) {
+            (columns.book).find_batch(addresses, usize::MAX, indexes, |index| {
+                columns.plain.prefetch(index)
+            });
+            accounts.extend(addresses.iter().zip(indexes).map(|(address, index)| {
+                if *index == NO_INDEX {
+                    *index = *created_indexes.get(address)?;
+                }
+                Some(columns.get_account(*index))
+            }));
+        }
+        LoadedAccounts { accounts, indexes }
     }
 
     /// Stores the executed accounts. `created` lists the positions in `addresses` of the new ones,
@@ -50,29 +78,78 @@ impl<A: AccountState> OpenAccounts<'_, A> {
     pub fn store_accounts(
         &mut self,
         addresses: &[Address],
-        loaded: LoadedAccounts<A>,
+        mut loaded: LoadedAccounts<A>,
         created: &[u32],
     ) {
-        let changes = Changes::select(&self.accounts.entries, addresses, loaded, created);
-        let undo = self.accounts.apply(
-            changes,
-            Hashing::Partial {
-                expected_change_count: self.expected_change_count,
-            },
-        );
-        self.undo_logs
-            .push(undo.expect("a schedule's accounts are distinct"));
+        let mut new_accounts = Vec::with_capacity(created.len());
+        for (index, &position) in (self.columns.plain.len() as u32..).zip(created) {
+            let address = addresses[position as usize];
+            self.changes.created.push(address);
+            self.changes.created_indexes.insert(address, index);
+            new_accounts.push(
+                loaded.accounts[position as usize]
+                    .take()
+                    .expect("the account was created"),
+            );
+        }
+        self.columns.append_accounts(&new_accounts);
+
+        let mut entries = Vec::with_capacity(loaded.indexes.len());
+        let accounts = loaded.indexes.into_iter().zip(loaded.accounts);
+        entries.extend(accounts.filter_map(|(index, account)| Some((index, account?))));
+        self.columns.swap_accounts(&mut entries);
+        self.changes.logs.push(AccountLog::new(entries));
     }
 
-    /// Hashes the rest of the tree, and encodes the changes of all pieces.
+    /// Indexes and hashes the block, encodes its changes, and leaves only its undo log in the open changes.
     pub fn finish(self) -> StateUpdate {
-        let undo = self.accounts.apply(Changes::default(), Hashing::Complete);
-        self.undo_logs.push(undo.expect("no account is created"));
+        let OpenChanges {
+            logs, mut created, ..
+        } = std::mem::take(self.changes);
+        let parent_count = self.columns.plain.len() - created.len();
+        let mut previous = merge_logs(logs, parent_count);
+        let mut changed_buckets = Vec::new();
+        if self
+            .columns
+            .book
+            .insert(&created, &mut changed_buckets)
+            .is_err()
+        {
+            // The state's caller sees the damage, and reverts this block.
+            let damage = self.columns.book.check_damage();
+            damage.expect_err("only damage hides an existing account");
+            self.columns.truncate_accounts(parent_count);
+            created.clear();
+        }
+        let changes = encode_changes(self.columns, &mut previous, &created);
+        self.changes.undo = Some(
+            self.columns
+                .hash_block(parent_count, previous, changed_buckets),
+        );
         StateUpdate {
-            state_root: self.accounts.root(),
-            addresses_root: self.accounts.buckets.table.tree.root(),
-            account_count: self.accounts.entries.len() as u64,
-            changes: encode_changes(&self.accounts.entries, self.undo_logs),
+            state_root: self.columns.compute_state_root(),
+            account_count: self.columns.plain.len() as u64,
+            changes,
         }
     }
+}
+
+/// The oldest state in `logs` of each account below `account_count`, by ascending index.
+fn merge_logs<A: AccountState>(logs: Vec<AccountLog<A>>, account_count: usize) -> Vec<(u32, A)> {
+    let entry_count = logs.iter().map(|log| log.entries.len()).sum();
+    let (mut accounts, mut items) = (
+        Vec::with_capacity(entry_count),
+        Vec::with_capacity(entry_count),
+    );
+    for (index, account) in logs.iter().flat_map(|log| &log.entries) {
+        if (*index as usize) < account_count {
+            items.push(u64::from(*index) << 32 | accounts.len() as u64);
+            accounts.push(account);
+        }
+    }
+    sort_by_upper_half(&mut items, account_count);
+    items.dedup_by_key(|item| *item >> 32);
+    (items.iter())
+        .map(|&item| ((item >> 32) as u32, accounts[item as u32 as usize].clone()))
+        .collect()
 }

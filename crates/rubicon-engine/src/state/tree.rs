@@ -1,190 +1,211 @@
-//! The incrementally updated Merkle tree of [`rubicon_types::state_tree`].
+//! The incrementally updated Merkle tree of one column.
 
 use rubicon_types::{
     Hash,
     batch_hash::hash_blocks_into,
-    state_tree::{ARITY, LEAF_BYTES, LEAVES_PER_NODE, append_leaf, count_parent_levels},
+    state_tree::{ARITY, CHUNK_ACCOUNT_COUNT, Column, TreePath, count_levels},
 };
 
-use super::{
-    accounts::Entry,
-    find_by_index,
-    nodes::{NODE_INPUT_BYTES, NodeArray},
-    pages::PagedArray,
-};
-use crate::{
-    AccountState,
-    prefetch::{BATCH_LENGTH, pair_batches, prefetch},
-};
+use super::nodes::NodeArray;
+use crate::prefetch::{BATCH_LENGTH, pair_batches, prefetch};
 
-/// The nodes that a block overwrote, by level and ascending index.
+/// The addresses under the lowest node of their tree that is kept in memory.
+pub(crate) const ADDRESS_PAGE_LENGTH: usize = 64;
+/// The level of that node.
+pub(crate) const ADDRESS_PAGE_LEVEL: usize = count_levels(ADDRESS_PAGE_LENGTH as u64);
+
+/// The nodes that a block overwrote, by level and ascending index. Those that it added were zeros.
 #[derive(Clone, Debug, Default)]
 pub(super) struct TreeUndo(Vec<Vec<(u32, Hash)>>);
 
 impl TreeUndo {
-    pub fn get_node(&self, level: usize, index: u32) -> Option<&Hash> {
-        find_by_index(self.0.get(level)?, index)
+    fn get_node(&self, level: usize, index: u32) -> Option<Hash> {
+        let nodes = self.0.get(level)?;
+        let position = nodes.binary_search_by_key(&index, |&(index, _)| index);
+        Some(nodes[position.ok()?].1)
     }
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct StateTree {
-    /// The nodes by level, from the bottom.
+#[derive(Clone, Debug)]
+pub(super) struct ColumnTree {
+    column: Column,
+    /// The nodes by level, from the *bottom* one: the leaves, or the pages of addresses.
     levels: Vec<NodeArray>,
-    /// By level, nodes that are out of date, as are their ancestors. Empty between blocks.
-    stale_indexes: Vec<Vec<u32>>,
 }
 
-impl StateTree {
-    pub fn root(&self) -> Hash {
-        self.get_node(self.levels.len().saturating_sub(1), 0)
+/// The levels from the bottom nodes of `column` to the node of their chunk.
+pub(crate) const fn count_chunk_levels(column: Column) -> usize {
+    match column {
+        Column::Addresses => column.get_chunk_level() - ADDRESS_PAGE_LEVEL,
+        _ => column.get_chunk_level(),
+    }
+}
+
+fn count_parent_levels(column: Column, account_count: usize) -> usize {
+    count_chunk_levels(column) + count_levels(account_count.div_ceil(CHUNK_ACCOUNT_COUNT) as u64)
+}
+
+impl ColumnTree {
+    /// The tree of `account_count` accounts over `bottom_nodes`.
+    pub fn new(column: Column, bottom_nodes: NodeArray, account_count: usize) -> Self {
+        let mut tree = Self {
+            column,
+            levels: vec![bottom_nodes],
+        };
+        tree.resize(account_count);
+        for level in 1..tree.levels.len() {
+            let indexes = Vec::from_iter(0..tree.levels[level].len() as u32);
+            tree.rehash_parents(level, &indexes, |_, _| {});
+        }
+        tree
     }
 
-    /// A node, or zeros if it does not exist.
-    #[inline]
-    pub fn get_node(&self, level: usize, index: u32) -> Hash {
-        self.levels
-            .get(level)
-            .map_or(Hash::ZERO, |nodes| nodes.get_node(index as usize))
-    }
-
-    /// Rehashes the paths of the accounts at `changed_indexes`, which must be ascending and
-    /// include every account added since the last update.
-    ///
-    /// The upper levels with fewer than `min_level_length` nodes stay stale until a later update,
-    /// because most pieces of a block would hash the same nodes there.
-    pub fn update<A: AccountState>(
+    /// Sets the bottom nodes at the ascending `indexes` to `nodes`, and rehashes their paths. They
+    /// must include every node that growth to `account_count` adds.
+    pub fn update(
         &mut self,
-        entries: &PagedArray<Entry<A>>,
-        changed_indexes: impl Iterator<Item = u32>,
-        min_level_length: usize,
+        account_count: usize,
+        mut indexes: Vec<u32>,
+        nodes: &[Hash],
     ) -> TreeUndo {
-        self.resize(entries.len());
-        let mut dirty: Vec<u32> = changed_indexes
-            .map(|index| index / LEAVES_PER_NODE as u32)
-            .collect();
-        let mut undo = TreeUndo::default();
-        for level in 0..self.levels.len() {
-            dirty.dedup();
-            let stale_indexes = &mut self.stale_indexes[level];
-            if level > 0 && self.levels[level].len() < min_level_length {
-                stale_indexes.append(&mut dirty);
-                break;
-            }
-            if !stale_indexes.is_empty() {
-                dirty.append(stale_indexes);
-                dirty.sort();
-                dirty.dedup();
-            }
-            let (lower_levels, levels) = self.levels.split_at_mut(level);
-            undo.0.push(match lower_levels.last() {
-                None => rehash_bottom_nodes(&mut levels[0], entries, &dirty),
-                Some(children) => rehash_parent_nodes(&mut levels[0], children, &dirty),
-            });
-            dirty.iter_mut().for_each(|index| *index /= ARITY as u32);
+        if indexes.is_empty() {
+            return TreeUndo::default();
+        }
+        self.resize(account_count);
+        let (bottom, mut nodes) = (&mut self.levels[0], nodes.iter());
+        let mut overwritten = Vec::with_capacity(indexes.len());
+        for (batch, upcoming) in pair_batches(&indexes) {
+            (upcoming.iter())
+                .for_each(|&index| prefetch(bottom.get_children(index as usize / ARITY)));
+            let replace_node = |(&index, &node)| (index, bottom.replace_node(index as usize, node));
+            overwritten.extend(batch.iter().zip(&mut nodes).map(replace_node));
+        }
+        let mut undo = TreeUndo(vec![overwritten]);
+        for level in 1..self.levels.len() {
+            indexes.iter_mut().for_each(|index| *index /= ARITY as u32);
+            indexes.dedup();
+            let mut overwritten = Vec::with_capacity(indexes.len());
+            self.rehash_parents(level, &indexes, |index, old| overwritten.push((index, old)));
+            undo.0.push(overwritten);
         }
         undo
     }
 
-    /// Reverts the last update, before which there were `account_count` accounts. The
-    /// earlier updates of its block must be reverted next.
+    /// Reverts the last update, before which there were `account_count` accounts.
     pub fn revert(&mut self, undo: TreeUndo, account_count: usize) {
         for (nodes, overwritten) in self.levels.iter_mut().zip(undo.0) {
             for (index, node) in overwritten {
                 nodes.replace_node(index as usize, node);
             }
         }
-        self.stale_indexes.clear();
         self.resize(account_count);
     }
 
+    /// The tree as it was with `account_count` accounts, before the updates that returned `undo_logs`, oldest first.
+    pub fn view_before<'a>(
+        &'a self,
+        account_count: usize,
+        undo_logs: impl Iterator<Item = &'a TreeUndo>,
+    ) -> TreeView<'a> {
+        TreeView {
+            tree: self,
+            account_count,
+            undo_logs: undo_logs.collect(),
+        }
+    }
+
+    pub fn get_root(&self) -> Hash {
+        (self.levels.last()).map_or(Hash::ZERO, |nodes| nodes.get_node(0))
+    }
+
+    pub fn get_bottom_node(&self, index: usize) -> Hash {
+        self.levels[0].get_node(index)
+    }
+
     fn resize(&mut self, account_count: usize) {
-        let level_count = count_parent_levels(account_count as u64) + 1;
+        let level_count = count_parent_levels(self.column, account_count) + 1;
         self.levels.resize_with(level_count, NodeArray::default);
-        self.stale_indexes.resize_with(level_count, Vec::new);
-        let mut node_count = account_count.div_ceil(LEAVES_PER_NODE);
+        let chunk_node_count = ARITY.pow(count_chunk_levels(self.column) as u32);
+        let mut node_count = account_count.div_ceil(CHUNK_ACCOUNT_COUNT / chunk_node_count);
         for nodes in &mut self.levels {
             nodes.resize(node_count);
             node_count = node_count.div_ceil(ARITY);
         }
     }
-}
 
-fn rehash_bottom_nodes<A: AccountState>(
-    nodes: &mut NodeArray,
-    entries: &PagedArray<Entry<A>>,
-    indexes: &[u32],
-) -> Vec<(u32, Hash)> {
-    let mut leaves = Vec::with_capacity((BATCH_LENGTH + 1) * NODE_INPUT_BYTES);
-    let prefetch_input = |index| prefetch(entries.get_run::<LEAVES_PER_NODE>(index));
-    rehash_nodes(nodes, indexes, prefetch_input, |batch, hashes| {
-        leaves.clear();
-        for &index in batch {
-            let run = entries.get_run::<LEAVES_PER_NODE>(index as usize);
-            for (leaf_index, entry) in (index as usize * LEAVES_PER_NODE..).zip(run) {
-                match leaf_index < entries.len() {
-                    true => append_leaf(&mut leaves, &entry.address, |output| {
-                        entry.account.write_to(output)
-                    }),
-                    false => leaves.extend([0; LEAF_BYTES]),
-                }
+    /// Rehashes the nodes at `indexes` of `level`, and passes their previous values to `record_old`.
+    /// The next batch's inputs and nodes arrive in the cache while this one is hashed.
+    #[inline]
+    fn rehash_parents(
+        &mut self,
+        level: usize,
+        indexes: &[u32],
+        mut record_old: impl FnMut(u32, Hash),
+    ) {
+        let [children, nodes] = &mut self.levels[level - 1..=level] else {
+            unreachable!("the range has two levels");
+        };
+        let mut hashes = [[0; 32]; BATCH_LENGTH];
+        for (batch, upcoming) in pair_batches(indexes) {
+            for &index in upcoming {
+                prefetch(children.get_children(index as usize));
+                prefetch(nodes.get_children(index as usize / ARITY));
+            }
+            let inputs: [_; BATCH_LENGTH] = std::array::from_fn(|position| {
+                children.get_children(batch[position.min(batch.len() - 1)] as usize)
+            });
+            hash_blocks_into(&inputs[..batch.len()], &mut hashes);
+            for (&index, &hash) in batch.iter().zip(&hashes) {
+                record_old(index, nodes.replace_node(index as usize, Hash(hash)));
             }
         }
-        hash_inputs(
-            batch.len(),
-            |position| &leaves.as_chunks().0[position],
-            hashes,
-        );
-    })
-}
-
-fn rehash_parent_nodes(
-    nodes: &mut NodeArray,
-    children: &NodeArray,
-    indexes: &[u32],
-) -> Vec<(u32, Hash)> {
-    let prefetch_input = |index| prefetch(children.get_children(index));
-    rehash_nodes(nodes, indexes, prefetch_input, |batch, hashes| {
-        hash_inputs(
-            batch.len(),
-            |position| children.get_children(batch[position] as usize),
-            hashes,
-        );
-    })
-}
-
-/// Hashes the `input_count` inputs of a batch, which is not empty.
-#[inline]
-fn hash_inputs<'a>(
-    input_count: usize,
-    get_input: impl Fn(usize) -> &'a [u8; NODE_INPUT_BYTES],
-    hashes: &mut [[u8; 32]],
-) {
-    let mut inputs = [get_input(0); BATCH_LENGTH];
-    (1..input_count).for_each(|position| inputs[position] = get_input(position));
-    hash_blocks_into(&inputs[..input_count], hashes);
-}
-
-/// Sets the nodes at `indexes` to what `hash_batch` computes, and returns their previous values.
-/// The next batch's inputs and nodes arrive in the cache while this one is hashed.
-#[inline]
-fn rehash_nodes(
-    nodes: &mut NodeArray,
-    indexes: &[u32],
-    prefetch_input: impl Fn(usize),
-    mut hash_batch: impl FnMut(&[u32], &mut [[u8; 32]]),
-) -> Vec<(u32, Hash)> {
-    let mut overwritten = Vec::with_capacity(indexes.len());
-    let mut hashes = [[0; 32]; BATCH_LENGTH];
-    for (batch, upcoming) in pair_batches(indexes) {
-        for &index in upcoming {
-            prefetch_input(index as usize);
-            prefetch(nodes.get_children(index as usize / ARITY));
-        }
-        hash_batch(batch, &mut hashes);
-        let replace_node =
-            |(&index, &hash)| (index, nodes.replace_node(index as usize, Hash(hash)));
-        overwritten.extend(batch.iter().zip(&hashes).map(replace_node));
     }
-    overwritten
+}
+
+/// A tree after one block.
+pub(super) struct TreeView<'a> {
+    tree: &'a ColumnTree,
+    account_count: usize,
+    undo_logs: Vec<&'a TreeUndo>,
+}
+
+impl TreeView<'_> {
+    /// A node, or zeros if it does not exist. `level` counts from the bottom nodes.
+    pub fn get_node(&self, level: usize, index: u32) -> Hash {
+        (self.undo_logs.iter())
+            .find_map(|undo| undo.get_node(level, index))
+            .unwrap_or_else(|| self.tree.levels[level].get_node(index as usize))
+    }
+
+    pub fn get_root(&self) -> Hash {
+        self.get_node(count_parent_levels(self.tree.column, self.account_count), 0)
+    }
+
+    pub fn get_chunk_node(&self, chunk_number: u32) -> Hash {
+        self.get_node(count_chunk_levels(self.tree.column), chunk_number)
+    }
+
+    /// The path from the bottom node at `index` to the root.
+    pub fn get_path(&self, index: u32) -> TreePath {
+        let level_count = count_parent_levels(self.tree.column, self.account_count);
+        build_path(index, level_count, |level, index| {
+            self.get_node(level, index)
+        })
+    }
+}
+
+/// The first `level_count` levels of the path from the node at `index` of level 0.
+pub(super) fn build_path(
+    index: u32,
+    level_count: usize,
+    get_node: impl Fn(usize, u32) -> Hash,
+) -> TreePath {
+    let get_siblings = |level: usize| {
+        let node = index / (ARITY as u32).pow(level as u32);
+        std::array::from_fn(|offset| {
+            let sibling = node - node % ARITY as u32 + offset as u32;
+            get_node(level, sibling + u32::from(sibling >= node))
+        })
+    };
+    (0..level_count).map(get_siblings).collect()
 }

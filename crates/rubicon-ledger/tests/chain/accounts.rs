@@ -27,7 +27,7 @@ fn columns_and_a_side_table_of_bytes_restore_the_state() {
     let (mut addresses, mut column, mut side_table) = (Vec::new(), Vec::new(), BTreeMap::new());
     for (index, (address, account)) in state.capture_snapshot().accounts().enumerate() {
         let (plain, extensions) = account.as_parts();
-        addresses.push(*address);
+        addresses.push(address);
         column.push(plain);
         side_table
             .extend((!extensions.is_empty()).then(|| (index, extensions.as_bytes().to_vec())));

@@ -16,7 +16,7 @@ use crate::{
 const MAX_BYTES: usize = 1 << 20;
 
 fn create_directory(chain: &Chain) -> AccountDirectory {
-    let mut directory = AccountDirectory::with_index();
+    let mut directory = AccountDirectory::default();
     directory.add_accounts(&chain.shards[0].state);
     directory
 }

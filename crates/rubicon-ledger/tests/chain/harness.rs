@@ -145,7 +145,7 @@ impl Chain {
         address.shard(self.shards.len() as u8).index()
     }
 
-    pub fn get_account(&self, index: u32) -> Option<&Account> {
+    pub fn get_account(&self, index: u32) -> Option<Account> {
         let address = get_address(index);
         self.shards[self.get_shard_index(&address)]
             .state

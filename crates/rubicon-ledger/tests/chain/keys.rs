@@ -43,7 +43,7 @@ fn only_enough_current_keys_change_an_account() {
         (&[5, 7], transfer(), Outcome::Unauthorized),
         (&[], transfer(), Outcome::Executed),
     ] {
-        let old = chain.get_account(0).unwrap().clone();
+        let old = chain.get_account(0).unwrap();
         let signatures = vec![Signature([0; 64]); signers.len().max(1)];
         let payment = (chain.create_content(0, action)).seal_with_signers(
             &Hash::ZERO,
@@ -56,7 +56,7 @@ fn only_enough_current_keys_change_an_account() {
             [u8::from(expected)],
             "{signers:?}"
         );
-        let new = chain.get_account(0).unwrap();
+        let new = &chain.get_account(0).unwrap();
         assert_eq!(*new != old, expected == Outcome::Executed);
 
         let mut change = Vec::new();
@@ -175,7 +175,7 @@ fn key_change_runs_once_after_payments_took_the_numbers_and_the_balance() {
     assert_eq!(block.outcomes, expected.map(u8::from));
     assert_eq!(block.get_outcome_leaf(2).fee, 1);
 
-    let account = chain.get_account(0).unwrap();
+    let account = &chain.get_account(0).unwrap();
     let counter: KeyCounter = account.as_parts().1.get().unwrap();
     assert_eq!((account.balance, account.next_sequence), (0, 2));
     assert_eq!((counter.next_sequence, counter.payment_sequence), (2, 2));
@@ -281,7 +281,7 @@ fn account_with_sequence_numbers_left_cannot_pay_with_its_key_sequence() {
         chain.run_tick()[0].outcomes[..],
         [u8::from(Outcome::Unauthorized)]
     );
-    assert_eq!(chain.get_account(0), Some(&Account::new(OPENING_BALANCE)));
+    assert_eq!(chain.get_account(0), Some(Account::new(OPENING_BALANCE)));
 }
 
 #[test]

@@ -51,7 +51,7 @@ fn payment_debits_amounts_and_fees_then_credits_in_a_later_block() {
         [0, 1, 2].map(|account| get_gain(&chain, account)),
         [-66, 10, 20]
     );
-    assert_eq!(chain.get_account(99), Some(&Account::new(30)));
+    assert_eq!(chain.get_account(99), Some(Account::new(30)));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn assert_same_reads(state: &PaymentsState, expected: &PaymentsState, account_co
                 state.prove_final_account(&address),
             ];
             let absence = state.prove_final_absence(&address);
-            (accounts.map(|account| account.cloned()), proofs, absence)
+            (accounts, proofs, absence)
         };
         assert_eq!(read_account(state), read_account(expected));
     }

@@ -203,14 +203,15 @@ fn absence_is_provable_exactly_until_the_account_is_created_in_a_final_block() {
         let (state, address) = (&chain.shards[0].state, get_address(account));
         state
             .prove_final_absence(&address)
-            .verify(state.final_header(), &address)
+            .is_some_and(|proof| proof.verify(state.final_header(), &address))
     };
     chain.submit(0, create_transfers([(10_000, 1)]));
     chain.run_tick();
     assert!((9_900..10_100).all(|account| is_absent(&chain, account) == (account >= 10_000)));
     let old_proof = chain.shards[0]
         .state
-        .prove_final_absence(&get_address(10_000));
+        .prove_final_absence(&get_address(10_000))
+        .unwrap();
 
     let inputs = chain.take_inputs(0);
     let shard = &mut chain.shards[0];

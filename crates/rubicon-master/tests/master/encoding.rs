@@ -69,6 +69,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[43c171413637, ede2696009ab, 120265406231, c6e5c90a503f]"
+        "[667480508199, 3b81c06404d1, b9932eb9b656, c6e5c90a503f]"
     );
 }

@@ -262,7 +262,7 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.default_hashes.values_mut()).for_each(|hash| *hash = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[efe2f3c2d671, d37dbe7aa7f0]");
+    assert_eq!(format!("{digests:?}"), "[275d8eb06ea2, a0843f0c4522]");
 }
 
 #[test]

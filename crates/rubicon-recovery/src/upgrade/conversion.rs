@@ -170,7 +170,8 @@ impl<A: Upgradable> ConvertedShard<A> {
         };
         let tip = old_shard.get_tip();
         let engine = create_engine(tip.master_ref);
-        let (block, mut state) = engine.convert_state(tip, old_shard.into_accounts())?;
+        let store = std::sync::Arc::new(rubicon_engine::MemoryAddresses::default());
+        let (block, mut state) = engine.convert_state(tip, old_shard.into_accounts(), store)?;
         let mut blocks = vec![Arc::new(block)];
         // The planner advances in every block, so this ends.
         while blocks.len() == 1

@@ -176,11 +176,13 @@ fn skipped_number_and_unknown_sender_have_evidence() {
 fn absence_in_a_filled_bucket_is_proved_during_a_flood() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
-        // The shard and the bucket depend only on an address's first 10 bytes.
-        let mut addresses = (0u32..).map(|index| {
-            let mut address = cluster.chain.get_address(SOURCE, 1);
+        // These share a shard, and a bucket while it has at most 256.
+        let template = cluster.chain.get_address(SOURCE, 1);
+        let mut addresses = (0u32..).filter_map(|index| {
+            let mut address = template;
             address.0[20..24].copy_from_slice(&index.to_le_bytes());
-            rubicon_ledger::find_public_key(address)
+            let is_in_bucket = rubicon_types::absence::compute_key(&address).is_multiple_of(256);
+            (is_in_bucket && rubicon_ledger::find_public_key(address) == address).then_some(address)
         });
         for _ in 0..9 {
             let payment =

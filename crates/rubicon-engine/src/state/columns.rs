@@ -1,0 +1,209 @@
+//! A shard's three columns at its newest state, and the changes that every kind of block makes to them.
+
+use std::sync::Arc;
+
+use rubicon_types::{
+    Address, Extensions, Hash,
+    batch_hash::hash_blocks_into,
+    state_tree::{
+        CHUNK_ACCOUNT_COUNT, Column, LEAF_ACCOUNT_COUNT, PLAIN_LEAF_BYTES, combine_roots,
+    },
+};
+
+use super::{
+    AddressStore,
+    address_book::{AddressBook, AddressUndo},
+    describe_duplicate,
+    extension_table::{ExtensionTable, encode_leaf},
+    nodes::NodeArray,
+    plain::PlainColumn,
+    tree::{ColumnTree, TreeUndo},
+    undo::{AccountLog, BlockUndo},
+};
+use crate::{
+    AccountState, BlockError,
+    prefetch::{BATCH_LENGTH, pair_batches},
+};
+
+#[derive(Debug)]
+pub(super) struct Columns {
+    pub plain: PlainColumn,
+    pub extensions: ExtensionTable,
+    pub account_tree: ColumnTree,
+    pub book: Arc<AddressBook>,
+}
+
+impl Columns {
+    pub fn new(
+        plain: PlainColumn,
+        extensions: ExtensionTable,
+        account_leaves: NodeArray,
+        book: AddressBook,
+    ) -> Self {
+        Self {
+            account_tree: ColumnTree::new(Column::Accounts, account_leaves, plain.len()),
+            plain,
+            extensions,
+            book: Arc::new(book),
+        }
+    }
+
+    /// Stores `accounts` in order, and moves their addresses to `store` as it goes.
+    pub fn from_accounts<A: AccountState>(
+        accounts: impl IntoIterator<Item = (Address, A)>,
+        store: Arc<dyn AddressStore>,
+    ) -> Result<Self, BlockError> {
+        let book = AddressBook::new(store, 0, Vec::new(), Vec::new(), Default::default());
+        let mut columns = Self::new(
+            Default::default(),
+            Default::default(),
+            Default::default(),
+            book,
+        );
+        let mut accounts = accounts.into_iter().peekable();
+        while accounts.peek().is_some() {
+            // A batch copies nearly every bucket, so its length must grow with their number.
+            let first_index = columns.plain.len();
+            let (addresses, values): (Vec<_>, Vec<_>) = (accounts.by_ref())
+                .take(CHUNK_ACCOUNT_COUNT.max(first_index / 16))
+                .unzip();
+            columns
+                .book
+                .insert(&addresses, &mut Vec::new())
+                .map_err(describe_duplicate)?;
+            columns.append_accounts(&values);
+            columns.hash_accounts(std::iter::empty(), first_index);
+            columns.book.hash_addresses(first_index);
+            columns.book.flush(columns.plain.len())?;
+        }
+        let bucket_count = columns.book.lock_tables().index.buckets.len();
+        columns
+            .book
+            .hash_buckets((0..bucket_count as u32).collect());
+        columns.book.check_damage()?;
+        Ok(columns)
+    }
+
+    pub fn compute_state_root(&self) -> Hash {
+        let tables = self.book.lock_tables();
+        let [addresses_root, index_root] =
+            [&tables.address_tree, &tables.index_tree].map(ColumnTree::get_root);
+        combine_roots(self.account_tree.get_root(), addresses_root, index_root)
+    }
+
+    #[inline]
+    pub fn get_account<A: AccountState>(&self, index: u32) -> A {
+        A::from_parts(self.plain.get(index), self.extensions.get(index).clone())
+    }
+
+    /// Stores each account of `entries` at its index, and leaves the previous state in its place.
+    pub fn swap_accounts<A: AccountState>(&mut self, entries: &mut [(u32, A)]) {
+        let writer = (self.plain).start_writing(entries.iter().map(|&(index, _)| index));
+        for position in 0..entries.len() {
+            (entries.get(position + BATCH_LENGTH)).inspect(|&&(index, _)| writer.prefetch(index));
+            let (index, account) = &mut entries[position];
+            let (plain, extensions) = account.as_parts();
+            *account = A::from_parts(
+                writer.replace(*index, plain),
+                self.extensions.replace(*index, extensions),
+            );
+        }
+    }
+
+    /// Appends `accounts`, whose addresses the caller adds to the book.
+    pub fn append_accounts<A: AccountState>(&mut self, accounts: &[A]) {
+        let first_index = self.plain.len() as u32;
+        self.plain.resize(self.plain.len() + accounts.len());
+        // No snapshot has these accounts.
+        let writer = self.plain.start_writing(std::iter::empty());
+        for (index, account) in (first_index..).zip(accounts) {
+            let (plain, extensions) = account.as_parts();
+            writer.replace(index, plain);
+            self.extensions.replace(index, extensions);
+        }
+    }
+
+    /// Drops the values of the accounts from `account_count` on.
+    pub fn truncate_accounts(&mut self, account_count: usize) {
+        for index in account_count..self.plain.len() {
+            self.extensions.replace(index as u32, Extensions::NONE);
+        }
+        self.plain.resize(account_count);
+    }
+
+    /// Hashes a block whose values are stored, and whose new addresses are in the book. It had
+    /// `account_count` accounts before it, of which `previous` lists those that it updated, by ascending index.
+    pub fn hash_block<A>(
+        &mut self,
+        account_count: usize,
+        previous: Vec<(u32, A)>,
+        changed_buckets: Vec<u32>,
+    ) -> BlockUndo<A> {
+        BlockUndo {
+            account_count,
+            account_tree: self
+                .hash_accounts(previous.iter().map(|&(index, _)| index), account_count),
+            accounts: AccountLog::new(previous),
+            addresses: match self.plain.len() > account_count {
+                true => AddressUndo {
+                    address_tree: self.book.hash_addresses(account_count),
+                    index_tree: self.book.hash_buckets(changed_buckets),
+                },
+                false => AddressUndo::default(),
+            },
+        }
+    }
+
+    /// Rehashes the accounts at the ascending `updated_indexes`, and all from `first_new_index` on.
+    pub fn hash_accounts(
+        &mut self,
+        updated_indexes: impl Iterator<Item = u32>,
+        first_new_index: usize,
+    ) -> TreeUndo {
+        let indexes = updated_indexes.chain(first_new_index as u32..self.plain.len() as u32);
+        let mut leaf_indexes =
+            Vec::from_iter(indexes.map(|index| index / LEAF_ACCOUNT_COUNT as u32));
+        leaf_indexes.dedup();
+        let mut leaves = Vec::with_capacity(leaf_indexes.len());
+        let (mut inputs, mut hashes) = (
+            [[0; PLAIN_LEAF_BYTES]; BATCH_LENGTH],
+            [[0; 32]; BATCH_LENGTH],
+        );
+        for (batch, upcoming) in pair_batches(&leaf_indexes) {
+            (batch.iter().zip(&mut inputs))
+                .for_each(|(&index, input)| self.plain.copy_leaf(index, input));
+            (upcoming.iter()).for_each(|&index| self.plain.prefetch_leaf(index));
+            hash_blocks_into(&inputs.each_ref()[..batch.len()], &mut hashes);
+            for ((&index, input), &hash) in batch.iter().zip(&inputs).zip(&hashes) {
+                leaves.push(match self.extensions.get_leaf_accounts(index) {
+                    [] => Hash(hash),
+                    accounts => {
+                        let hashes = accounts.iter().map(|account| (account.index, account.hash));
+                        Hash::of(&encode_leaf(input, hashes))
+                    }
+                });
+            }
+        }
+        (self.account_tree).update(self.plain.len(), leaf_indexes, &leaves)
+    }
+
+    /// Reverts the newest block.
+    pub fn revert<A: AccountState>(&mut self, mut undo: BlockUndo<A>) {
+        self.swap_accounts(&mut undo.accounts.entries);
+        self.truncate_accounts(undo.account_count);
+        self.account_tree
+            .revert(undo.account_tree, undo.account_count);
+        self.book.revert(undo.addresses, undo.account_count);
+    }
+}
+
+impl Clone for Columns {
+    fn clone(&self) -> Self {
+        Self {
+            plain: self.plain.clone(),
+            extensions: self.extensions.clone(),
+            account_tree: self.account_tree.clone(),
+            book: Arc::new((*self.book).clone()),
+        }
+    }
+}
