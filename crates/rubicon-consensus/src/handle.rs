@@ -287,7 +287,7 @@ impl MasterChain {
         Ok(())
     }
 
-    /// Tells the leader that this process, of the member with `key`, holds `shards` for the prepared
+    /// Tells the next leaders that this process, of the member with `key`, holds `shards` for the prepared
     /// epoch. It does nothing unless the process is synced and a member of that epoch.
     pub fn submit_sync_statement(&self, key: &SecretKey, shards: ShardSet) {
         let (chain, state) = (self.get_epoch_chain(), self.get_state());
@@ -300,8 +300,11 @@ impl MasterChain {
             && state.config.epoch == members.epoch.number()
             && state.accepts_statement(&statement)
         {
-            let leader = members.get_node(chain.get_leader());
-            (chain.network).send(leader, Channel::SyncStatement, encode(&statement).into());
+            let payload = bytes::Bytes::from(encode(&statement));
+            for leader in (members.schedule).list_statement_recipients(chain.get_head().view) {
+                let recipient = members.get_node(leader);
+                (chain.network).send(recipient, Channel::SyncStatement, payload.clone());
+            }
             connect_first_leaders(&chain, next);
         }
     }

@@ -68,7 +68,6 @@ pub use offline::{
     read_stored_block, read_stored_checkpoints, read_stored_notarizations,
 };
 pub use recovery_review::{RecoveryReviewer, RecoveryVerdict};
-pub use schedule::TERM_LENGTH;
 pub use witness::Witness;
 
 /// What the service runs on.

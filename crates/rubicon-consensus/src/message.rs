@@ -132,8 +132,10 @@ pub(crate) struct PeerReport {
     /// Whether its log accounts for every vote that it has ever cast.
     pub is_log_complete: bool,
     pub is_voting: bool,
-    /// The highest view whose notarization it may have assembled, or given another validator a vote to.
+    /// The highest view whose notarization it may have assembled, or voted for, apart from `sole_collector`.
     pub notarized_view: u64,
+    /// Its current view and a validator, if any notarize vote of that view has gone to no other.
+    pub sole_collector: Option<(u64, u16)>,
     /// The time since the peer's last finalization or start.
     pub stalled_ms: u64,
 }

@@ -21,7 +21,7 @@ use crate::{
     mailbox::Mailbox,
     members::Members,
     node::Node,
-    schedule::{Schedule, TERM_LENGTH},
+    schedule::Schedule,
     witness,
 };
 
@@ -205,7 +205,7 @@ pub(crate) fn connect_first_leaders(chain: &Chain, next: &EpochConfig) {
         .network
         .get_topology()
         .select_members(&chain.genesis, &next.into());
-    for view in [1, 1 + TERM_LENGTH] {
+    for view in [1, 2] {
         let leader = topology.find_consensus_node(schedule.get_leader(view));
         if let Some(leader) = leader.filter(|&id| id != chain.network.local_id()) {
             chain.network.connect(leader, Lane::Control);

@@ -1,42 +1,29 @@
 //! Which validator leads which view.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rubicon_master::VoteSubject;
 use rubicon_types::Hash;
 
-/// The number of consecutive views under one leader: 6 to 20 s at three to one blocks per tick.
-pub const TERM_LENGTH: u64 = 32;
-
-/// The number of views, from the next term's start, for which a process keeps messages.
+/// The number of views, from the current one, for which a process keeps messages.
 const VIEW_WINDOW: u64 = 32;
-
-/// The first view of the term that contains `view`. Views start at 1.
-pub(crate) fn compute_term_start(view: u64) -> u64 {
-    view.saturating_sub(1) / TERM_LENGTH * TERM_LENGTH + 1
-}
-
-/// The first view of the term after the one that contains `view`.
-pub(crate) fn compute_next_term_start(view: u64) -> u64 {
-    compute_term_start(view).saturating_add(TERM_LENGTH)
-}
+/// See [`Schedule::list_statement_recipients`].
+const NEAR_VIEW_COUNT: u64 = 4;
+const DISTANT_VIEW_STEP: u64 = 8;
 
 /// The lowest view whose messages a process in `view` drops. This bounds what a faulty peer can
 /// make it hold.
 pub(crate) fn compute_window_end(view: u64) -> u64 {
-    compute_next_term_start(view).saturating_add(VIEW_WINDOW)
+    view.saturating_add(VIEW_WINDOW)
 }
 
 /// The view that a validator enters with a certificate for `subject`.
 pub(crate) fn compute_entered_view(subject: &VoteSubject) -> u64 {
-    match subject {
-        VoteSubject::Nullify(view) => compute_next_term_start(*view),
-        _ => subject.view().saturating_add(1),
-    }
+    subject.view().saturating_add(1)
 }
 
 /// A rotation through all validators, shuffled so that neighbouring indexes, which tend to share
-/// a host, rarely lead consecutive terms.
+/// a host, rarely lead consecutive views.
 #[derive(Clone, Debug)]
 pub(crate) struct Schedule(Arc<[u16]>);
 
@@ -56,18 +43,20 @@ impl Schedule {
         )
     }
 
-    pub fn validator_count(&self) -> usize {
-        self.0.len()
-    }
-
     pub fn get_leader(&self, view: u64) -> u16 {
-        let term = view.saturating_sub(1) / TERM_LENGTH;
-        self.0[(term % self.0.len() as u64) as usize]
+        self.0[(view.saturating_sub(1) % self.0.len() as u64) as usize]
     }
 
-    /// Every validator once, in the order in which they lead the terms after that of `view`.
+    /// The recipients of a statement that is repeated each tick, after a head in `view`: the next leaders,
+    /// and some later ones. Those hold the statements long enough to end an epoch in any case.
+    pub fn list_statement_recipients(&self, view: u64) -> BTreeSet<u16> {
+        let views = (view + 1..compute_window_end(view))
+            .filter(|later| later - view <= NEAR_VIEW_COUNT || later % DISTANT_VIEW_STEP == 0);
+        views.map(|view| self.get_leader(view)).collect()
+    }
+
+    /// Every validator once, in the order in which they lead the views after `view`.
     pub fn list_next_leaders(&self, view: u64) -> impl Iterator<Item = u16> {
-        (1..=self.0.len() as u64)
-            .map(move |offset| self.get_leader(view.saturating_add(offset * TERM_LENGTH)))
+        (1..=self.0.len() as u64).map(move |offset| self.get_leader(view.saturating_add(offset)))
     }
 }

@@ -30,7 +30,7 @@ pub struct Proposal {
 pub enum VoteSubject {
     /// The proposal is valid, and the only one that the voter accepts in its view.
     Notarize(Proposal),
-    /// The voter abandons this view and the rest of its term.
+    /// The voter abandons this view.
     Nullify(u64),
     /// The proposal is notarized and durably stored, and the voter will not abandon its view.
     Finalize(Proposal),

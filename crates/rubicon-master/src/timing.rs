@@ -47,8 +47,8 @@ pub struct Timing {
     pub follow_up_interval_ms: u64,
     /// The minimum time between any two blocks.
     pub min_block_interval_ms: u64,
-    /// How long a new leader waits for the finalization of its parent, plus a round trip. After that, only
-    /// a child can make the parent final.
+    /// How long a leader waits for the finalization of its parent, plus a round trip. After that, only
+    /// a child can make the parent final, or another proposal of an epoch's last block.
     pub parent_finality_timeout_ms: u64,
     /// How long the end of an epoch waits for the statements of the members that it does not need.
     pub epoch_end_delay_ms: u64,
@@ -56,9 +56,6 @@ pub struct Timing {
     pub max_epoch_end_offset_ms: u64,
     /// How long it waits at most for a master block that leaves no shard block unfinalized.
     pub epoch_end_timeout_ms: u64,
-    /// How long a leader waits for the finalization of its epoch's last block before it proposes that
-    /// again.
-    pub reproposal_delay_ms: u64,
 
     // Which proposals a validator accepts.
     /// A voter waits until a proposal's time is at most this far ahead of its clock.
@@ -78,8 +75,8 @@ pub struct Timing {
     // When a leader is abandoned.
     /// From the time at which a proposal is due to its arrival.
     pub proposal_margin_ms: u64,
-    /// What its finalization may take beyond that.
-    pub finalization_margin_ms: u64,
+    /// What its notarization may take beyond that.
+    pub notarization_margin_ms: u64,
     /// Replaces the timeout of a proposal while the leader is suspected.
     pub suspect_timeout_ms: u64,
     /// The time between the repetitions of a nullify vote.
@@ -121,11 +118,10 @@ impl Timing {
             max_straggler_timeout_ms: 60,
             follow_up_interval_ms: 80,
             min_block_interval_ms: 20,
-            parent_finality_timeout_ms: 50,
+            parent_finality_timeout_ms: 150,
             epoch_end_delay_ms: tick_ms,
             max_epoch_end_offset_ms: tick_ms * 2 / 3,
             epoch_end_timeout_ms: 8 * tick_ms,
-            reproposal_delay_ms: 200,
             max_time_lead_ms: 1_000,
             max_time_lag_ms: 2_000,
             inclusion_timeout_ms: tick_ms,
@@ -133,7 +129,7 @@ impl Timing {
             fetch_delay_ms: 30,
             fetch_retry_ms: 330,
             proposal_margin_ms: 250,
-            finalization_margin_ms: 200,
+            notarization_margin_ms: 200,
             suspect_timeout_ms: 30,
             nullify_interval_ms: 200,
             probe_interval_ms: 500,
@@ -165,8 +161,8 @@ impl Timing {
             <= self.max_straggler_timeout_ms + self.follow_up_interval_ms
         {
             "proposal_margin_ms must exceed max_straggler_timeout_ms and follow_up_interval_ms together"
-        } else if self.proposal_margin_ms <= self.reproposal_delay_ms {
-            "proposal_margin_ms must exceed reproposal_delay_ms"
+        } else if self.proposal_margin_ms <= self.parent_finality_timeout_ms {
+            "proposal_margin_ms must exceed parent_finality_timeout_ms"
         } else if self.stall_timeout_ms <= leader_change_ms {
             "stall_timeout_ms must outlast a leader change"
         } else if self.acknowledgement_delay_ms + self.inclusion_timeout_ms + leader_change_ms

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use clap::{Parser, ValueEnum};
+use rubicon_runtime::SimulatedCpu;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
 use rubicon_types::ShardId;
 
@@ -32,6 +33,11 @@ struct Arguments {
     /// The number of validators whose messages leave 100 ms late.
     #[arg(long, default_value_t = 0)]
     slow_validators: usize,
+    #[arg(long, default_value_t = 20)]
+    payments_per_s: u64,
+    /// The speed of each process's one core. A payment is about 80 units of work.
+    #[arg(long, default_value_t = SimulatedCpu::default().work_per_ms)]
+    work_per_ms: u64,
     /// The length of the phase `steady`, or with a lost site of `site_down`.
     #[arg(long, default_value_t = 240)]
     duration_s: u64,
@@ -62,21 +68,29 @@ fn measure_run(arguments: &Arguments, lost_site: Option<usize>) -> String {
             Layout::Continent => ChainParameters::create_continent_sites(),
             Layout::World => ChainParameters::create_world_sites(),
         },
+        cpu: SimulatedCpu {
+            core_count: 1,
+            work_per_ms: arguments.work_per_ms,
+            nominal_work_per_ms: arguments.work_per_ms,
+        },
         ..ChainParameters::default()
     };
     let mut rows = String::new();
     run_scenario(arguments.seed, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 30_000).await;
-        cluster.set_traffic(Traffic::default());
+        cluster.set_traffic(Traffic {
+            payments_per_s: arguments.payments_per_s,
+            ..Traffic::default()
+        });
         for id in &cluster.chain.list_verifiers(ShardId(0))[..arguments.slow_validators] {
             let node = cluster.get_node(*id).expect("every node has started");
             node.network.set_send_delay(Duration::from_millis(100));
         }
         cluster.sleep_ms(15_000).await;
         rows = measure_phases(cluster, lost_site, arguments.duration_s * 1_000).await;
-        let event_count = cluster.get_event_count("master term nullified");
+        let event_count = cluster.get_event_count("master view nullified");
         rows += &format!(
-            "     {} nullified terms\n",
+            "     {} nullified views\n",
             event_count / u64::from(arguments.validators)
         );
     });

@@ -11,18 +11,18 @@ use std::{sync::Arc, time::Duration};
 use commonware_codec::Encode;
 use commonware_consensus::{
     simplex::{self, Floor, ForwardPolicy, SkipPolicy, elector, types as simplex_types},
-    types::{Epoch, Participant, Round, TermLength, ViewDelta},
+    types::{Epoch, Participant, Round, ViewDelta},
 };
 use commonware_cryptography::blake3::Digest;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::CacheRef;
-use commonware_utils::{NZU16, NZU32, NZUsize, NonZeroDuration, ordered::Set};
+use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
 use rubicon_master::QuorumCertificate;
 
 use crate::{
     message::Vote,
     node::{MIN_RESPONSE_TIMEOUT, Node},
-    schedule::{Schedule, TERM_LENGTH},
+    schedule::Schedule,
 };
 use blocker::MutingBlocker;
 use callbacks::Callbacks;
@@ -114,8 +114,7 @@ impl elector::Elector<Scheme> for Schedule {
     type Mode = elector::Dynamic;
 
     fn terms(&self) -> elector::Terms {
-        let length = TermLength::new(NZU32!(TERM_LENGTH as u32));
-        elector::Terms::stable(length, ENGINE_TIMEOUT * 3, ViewDelta::zero())
+        elector::Terms::rotating()
     }
 
     fn elect(&self, round: Round, _: elector::Input<'_, Scheme, Self>) -> Participant {

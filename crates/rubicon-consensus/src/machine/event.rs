@@ -83,7 +83,6 @@ pub(crate) enum ConsensusEvent {
     /// The engine needs the hash of a new block.
     ProposalRequested {
         call: CallId,
-        view: u64,
         parent_hash: Hash,
     },
     /// The engine needs to know whether this validator accepts a proposal.

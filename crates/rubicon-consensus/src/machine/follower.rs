@@ -29,7 +29,7 @@ use crate::{
     schedule::{compute_entered_view, compute_window_end},
 };
 
-/// A leader is rarely more than two proposals ahead of its finalizations.
+/// The proposals are rarely more than two views ahead of the finalizations.
 const MAX_HELD_PROPOSALS: usize = 4;
 
 pub(super) struct Follower {
@@ -121,7 +121,7 @@ impl Follower {
     }
 
     /// The height of the last proposal that extends the head. Each must be of a view that has begun,
-    /// or follow its parent's, so the leader of a later term cannot raise the result.
+    /// or follow its parent's, so the leader of a later view cannot raise the result.
     fn find_proposed_height(&self, context: &Context) -> Option<u64> {
         let state = &context.head.state;
         let mut tips = vec![(context.head.view, state.height, state.block_hash)];

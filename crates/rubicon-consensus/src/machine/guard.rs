@@ -5,8 +5,6 @@ use std::collections::BTreeSet;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::VoteSubject;
 
-use crate::schedule::{compute_next_term_start, compute_term_start};
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Verdict {
     /// The vote is safe, and has been recorded.
@@ -80,14 +78,13 @@ impl VoteGuard {
         self.is_voting() && view >= self.floors.finalize_view
     }
 
-    /// The highest view in which this validator may have sent a notarize vote to a collector other
-    /// than its current run. A leader's proposal is such a vote, unless it is the view's only collector.
-    pub fn find_last_notarized_view(&self, is_only_collector: impl Fn(u64) -> bool) -> u64 {
+    /// The highest view other than `ignored_view` in which this validator may have cast a notarize vote.
+    /// A view in which an earlier run may have cast one is never ignored.
+    pub fn find_last_notarized_view(&self, ignored_view: Option<u64>) -> u64 {
         (self.votes.iter())
-            .filter(|vote| {
-                matches!(vote, VoteSubject::Notarize(_)) && !is_only_collector(vote.view())
-            })
+            .filter(|vote| matches!(vote, VoteSubject::Notarize(_)))
             .map(VoteSubject::view)
+            .filter(|&view| Some(view) != ignored_view)
             .fold(self.floors.notarize_view, u64::max)
     }
 
@@ -106,7 +103,7 @@ impl VoteGuard {
     }
 
     /// Abstains because the log is behind `highest_view`, the highest view of a quorum. Forgotten
-    /// votes are at most one view higher, or at the start of the next term.
+    /// votes are at most one view higher.
     pub fn abstain_through(&mut self, highest_view: u64) {
         if self.participation == Participation::Unknown {
             self.participation = Participation::AbstainingThrough(highest_view);
@@ -115,11 +112,11 @@ impl VoteGuard {
     }
 
     /// Ends an abstention without a finalization. In the views that forgotten votes could cover,
-    /// only nullify votes are allowed; they suffice to reach a later term. They are ruled out too
+    /// only nullify votes are allowed; they suffice to reach a later view. They are ruled out too
     /// through `nullify_view`, the highest view in which a finalize vote may have been forgotten.
     pub fn resume_after_stall(&mut self, nullify_view: u64) {
         if let Participation::AbstainingThrough(highest_view) = self.participation {
-            let (floors, covered_view) = (&mut self.floors, compute_next_term_start(highest_view));
+            let (floors, covered_view) = (&mut self.floors, highest_view + 1);
             floors.notarize_view = floors.notarize_view.max(covered_view);
             floors.finalize_view = floors.finalize_view.max(covered_view);
             floors.nullify_view = floors.nullify_view.max(nullify_view);
@@ -130,8 +127,6 @@ impl VoteGuard {
     pub fn handle_finalization(&mut self, view: u64) {
         self.finalized_view = self.finalized_view.max(view);
         self.votes.retain(|vote| vote.view() > view);
-        // The finalization is either in a later term, or proves that its term was not nullified
-        // at or below `highest_view`, in which case no earlier run entered the next term.
         if matches!(self.participation, Participation::AbstainingThrough(highest_view) if view > highest_view)
         {
             self.participation = Participation::Voting;
@@ -151,23 +146,11 @@ impl VoteGuard {
         {
             return Verdict::Refused;
         }
-        // Withholding notarize votes too stops a term that cannot finalize, so that all
-        // validators nullify the same view.
-        let is_term_abandoned =
-            !matches!(subject, VoteSubject::Nullify(_)) && self.may_have_nullified_term(view);
-        if is_term_abandoned || !self.is_voting() {
+        if !self.is_voting() {
             return Verdict::Deferred;
         }
         self.votes.insert(subject);
         Verdict::Allowed
-    }
-
-    /// Whether a known or forgotten nullify vote may cover `view`, and no finalization has voided it.
-    fn may_have_nullified_term(&self, view: u64) -> bool {
-        let views = compute_term_start(view).max(self.finalized_view + 1)..=view;
-        views.contains(&self.floors.finalize_view)
-            || (self.votes.iter())
-                .any(|vote| matches!(vote, VoteSubject::Nullify(view) if views.contains(view)))
     }
 }
 
@@ -178,9 +161,8 @@ fn excludes(earlier: &VoteSubject, later: &VoteSubject) -> bool {
         | (VoteSubject::Finalize(first), VoteSubject::Finalize(second)) => {
             first.view == second.view && first != second
         }
-        (VoteSubject::Finalize(proposal), VoteSubject::Nullify(view)) => {
-            (compute_term_start(proposal.view)..=proposal.view).contains(view)
-        }
+        (VoteSubject::Finalize(proposal), VoteSubject::Nullify(view))
+        | (VoteSubject::Nullify(view), VoteSubject::Finalize(proposal)) => proposal.view == *view,
         _ => false,
     }
 }
@@ -191,7 +173,6 @@ mod tests {
     use rubicon_types::Hash;
 
     use super::{Verdict::*, *};
-    use crate::schedule::TERM_LENGTH;
 
     fn create_proposal(view: u64, hash_byte: u8) -> Proposal {
         Proposal {
@@ -230,24 +211,19 @@ mod tests {
     }
 
     #[test]
-    fn finalize_excludes_nullify_at_or_below_its_view() {
+    fn finalize_excludes_nullify_in_its_view() {
         let mut guard = create_voting_guard(0);
         guard.restore_vote(Finalize(create_proposal(5, 1)));
-        assert_eq!(guard.check_vote(Nullify(4)), Refused);
         assert_eq!(guard.check_vote(Nullify(5)), Refused);
         assert_eq!(guard.check_vote(Nullify(6)), Allowed);
     }
 
     #[test]
-    fn nullify_covers_its_term_until_a_finalization_at_or_above_it() {
+    fn nullify_excludes_finalize_but_not_notarize_in_its_view() {
         let mut guard = create_voting_guard(0);
         assert_eq!(guard.check_vote(Nullify(5)), Allowed);
-        let next_term = create_proposal(TERM_LENGTH + 1, 1);
-        assert_eq!(guard.check_vote(Finalize(next_term)), Allowed);
         guard.handle_finalization(4);
-        assert_eq!(guard.check_vote(Finalize(create_proposal(5, 1))), Deferred);
-        assert_eq!(guard.check_vote(Finalize(create_proposal(6, 1))), Deferred);
-        guard.handle_finalization(5);
+        assert_eq!(guard.check_vote(Notarize(create_proposal(5, 1))), Allowed);
         assert_eq!(guard.check_vote(Finalize(create_proposal(5, 1))), Refused);
         assert_eq!(guard.check_vote(Finalize(create_proposal(6, 1))), Allowed);
     }
@@ -272,21 +248,16 @@ mod tests {
     }
 
     #[test]
-    fn stall_allows_only_nullify_through_the_next_term_start() {
+    fn stall_allows_only_nullify_through_the_next_view() {
         let mut guard = VoteGuard::new(VoteFloors::default());
         guard.abstain_through(10);
         guard.resume_after_stall(9);
         assert_eq!(guard.check_vote(Nullify(9)), Refused);
         assert_eq!(guard.check_vote(Nullify(10)), Allowed);
         for create_vote in [Notarize, Finalize] {
-            let [covered, later] = [1, 2].map(|term| create_proposal(term * TERM_LENGTH + 1, 1));
+            let [covered, later] = [11, 12].map(|view| create_proposal(view, 1));
             assert_eq!(guard.check_vote(create_vote(covered)), Refused);
             assert_eq!(guard.check_vote(create_vote(later)), Allowed);
         }
-        // A forgotten nullify vote at the next term's start would cover that whole term.
-        let second_view = Finalize(create_proposal(TERM_LENGTH + 2, 1));
-        assert_eq!(guard.check_vote(second_view), Deferred);
-        guard.handle_finalization(TERM_LENGTH + 1);
-        assert_eq!(guard.check_vote(second_view), Allowed);
     }
 }

@@ -1,7 +1,7 @@
 //! Decides, without I/O, when and how a starting validator may vote again.
 //!
-//! To vote in a view, a validator needs a certificate from the view before or from the previous
-//! term. A quorum signed that certificate, so any set of over a third of the validators includes a
+//! To vote in a view, a validator needs a certificate from the view before.
+//! A quorum signed that certificate, so any set of over a third of the validators includes a
 //! signer. If their logs are complete, one of them has reached the certificate's view.
 
 use std::{collections::BTreeMap, sync::Arc};
@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{MasterBlock, QuorumCertificate, TIMING, VoteSubject, compute_quorum};
 
 use super::guard::{VoteFloors, VoteGuard};
-use crate::{message::PeerReport, schedule::Schedule};
+use crate::message::PeerReport;
 
 /// The number of each peer's latest votes that a validator keeps for that peer's next recovery query.
 pub(crate) const MAX_REMEMBERED_VOTES: usize = 8;
@@ -94,10 +94,9 @@ impl RecoveryQuery {
         &self,
         guard: &mut VoteGuard,
         status: VotingStatus,
-        schedule: &Schedule,
+        validator_count: usize,
         has_nullified: impl Fn(u16, u64) -> bool,
     ) -> RecoveryQueryOutcome {
-        let validator_count = schedule.validator_count();
         (self.votes.iter()).for_each(|&vote| guard.restore_vote(vote));
         if !self.is_conclusive(validator_count) {
             return RecoveryQueryOutcome::Inconclusive;
@@ -110,7 +109,7 @@ impl RecoveryQuery {
             && self.is_stalled(validator_count)
         {
             let mut may_have_finalized =
-                !self.is_log_complete && !self.excludes_notarization(view, schedule);
+                !self.is_log_complete && !self.excludes_notarization(view, validator_count);
             if may_have_finalized && self.highest_view <= view {
                 if !self.is_finalize_vote_void(validator_count, |peer| has_nullified(peer, view)) {
                     return RecoveryQueryOutcome::Blocked;
@@ -145,16 +144,21 @@ impl RecoveryQuery {
         self.reports.is_empty() || stalled_count > validator_count - quorum
     }
 
-    /// Whether `view` had no notarization before this run, and so no finalize vote. Its leader denies
-    /// one only if no other validator can have assembled it. Otherwise, enough peers must deny a vote
-    /// to outnumber the other faulty ones.
-    fn excludes_notarization(&self, view: u64, schedule: &Schedule) -> bool {
-        let validator_count = schedule.validator_count();
+    /// Whether `view` had no notarization before this run, and so no finalize vote. Enough peers must deny
+    /// a part in one to outnumber the other faulty validators. A vote is no such part if its only
+    /// recipient has assembled nothing. The rule uses no schedule, which a lost log would outdate.
+    fn excludes_notarization(&self, view: u64, validator_count: usize) -> bool {
         let max_fault_count = validator_count - compute_quorum(validator_count);
-        let is_denial =
+        let lacks_notarization =
             |report: &PeerReport| report.is_log_complete && report.notarized_view < view;
-        (self.reports.get(&schedule.get_leader(view))).is_some_and(is_denial)
-            || self.count_reports(is_denial) >= (2 * max_fault_count).max(1)
+        let is_denial = |report: &PeerReport| {
+            lacks_notarization(report)
+                && report.sole_collector.is_none_or(|(voted_view, collector)| {
+                    voted_view < view
+                        || self.reports.get(&collector).is_some_and(lacks_notarization)
+                })
+        };
+        self.count_reports(is_denial) >= (2 * max_fault_count).max(1)
     }
 
     /// Whether a lost finalize vote can never count, and the view cannot be left without the validators

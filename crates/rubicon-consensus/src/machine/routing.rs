@@ -6,14 +6,11 @@
 use std::collections::BTreeSet;
 
 use super::context::Context;
-use crate::schedule::compute_next_term_start;
 
 /// Bounds the copies of a vote. Further sites get their certificates from the leader.
 const MAX_SITE_COLLECTORS: usize = 7;
 /// The number of upcoming leaders that collect nullify votes, whatever their sites.
 const NULLIFY_COLLECTOR_COUNT: usize = 3;
-/// In this many last views of a term, the next leader also gets the tick votes and headers.
-const HANDOVER_VIEW_COUNT: u64 = 2;
 
 /// Keeps the first of `candidates` in each site other than that of the leader of `view`. It skips
 /// invalid indexes, because a peer may have chosen them.
@@ -51,16 +48,16 @@ pub(super) fn list_nullify_collectors(context: &Context, view: u64) -> Vec<u16> 
 /// loss of the leader or of its whole site, the successor then already holds the tick.
 pub(super) fn list_proposers(context: &Context) -> Vec<u16> {
     let (view, leader) = (context.get_view(), context.get_leader());
-    let mut proposers = vec![leader];
-    // Within one site, resending to a new leader takes less time than checking each vote twice.
-    if context.members.site_count > 1
-        || context.is_suspected(leader)
-        || compute_next_term_start(view) - view <= HANDOVER_VIEW_COUNT
-    {
-        let mut successors = context.members.schedule.list_next_leaders(view);
-        proposers.extend(successors.find(|&successor| !context.is_suspected(successor)));
-        proposers.dedup();
-    }
+    let successor_count = match (context.members.site_count, context.members.local_validator) {
+        // Within one site, resending to a new leader takes less time than checking each vote twice.
+        (1, _) => usize::from(context.is_suspected(leader)),
+        (_, Some(_)) => 1,
+        // A follower sees no notarization, so its view can be one behind.
+        (_, None) => 2,
+    };
+    let successors = (context.members.schedule.list_next_leaders(view))
+        .filter(|&successor| successor != leader && !context.is_suspected(successor));
+    let proposers = Vec::from_iter([leader].into_iter().chain(successors.take(successor_count)));
     append_site_collectors(context, view, proposers)
 }
 

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use rubicon_consensus::{TERM_LENGTH, decode_vote, test_messages::encode_vote};
+use rubicon_consensus::{decode_vote, test_messages::encode_vote};
 use rubicon_master::{
     Finality, FinalityError, FinalityVerifier, MasterBlock, Proposal, VoteSubject,
 };
@@ -19,7 +19,7 @@ fn every_tick_is_final_across_leader_changes() {
             let cluster = Cluster::start(context, validator_count).await;
             let gateway = cluster.get_chain(cluster.get_gateway());
             let (start_state, mut leaders) = (gateway.get_state(), BTreeSet::new());
-            let tick_count = TERM_LENGTH + 2;
+            let tick_count = 34;
             for _ in 0..tick_count {
                 cluster.sleep_ms(TICK_MS).await;
                 leaders.insert(cluster.get_leader());
@@ -27,7 +27,7 @@ fn every_tick_is_final_across_leader_changes() {
             for (start, end) in start_state.shards.iter().zip(&gateway.get_state().shards) {
                 assert_eq!(end.header.height - start.header.height, tick_count);
             }
-            assert!(leaders.len() >= validator_count.min(2));
+            assert!(leaders.len() >= validator_count);
             assert_eq!(cluster.count_nullify_votes(), 0);
             cluster.check_history(cluster.get_gateway()).await;
         });
@@ -187,17 +187,26 @@ fn proposal_above_the_highest_possible_height_is_not_stored() {
     const GET_PROPOSAL_TAG: u8 = 2;
     simulate(1, |context| async move {
         let mut cluster = Cluster::start(context, 7).await;
-        // The nullified term leaves the heights far below the views.
+        // The nullified view leaves the heights below the views.
         cluster.crash_node(cluster.get_leader());
         cluster.wait_for_progress(2_000).await;
+        cluster.sleep_ms(50).await;
         let leader = cluster.get_leader();
         let peer = (0..7).find(|&node| node != leader && cluster.is_running(node));
         let peer = NodeId(peer.unwrap() as u16);
         cluster.crash_node(leader);
         let network = (cluster.fabric).start_node(&cluster.runtime, NodeId(leader as u16));
+        let head = cluster
+            .fetch_block(peer.index(), cluster.get_height())
+            .await;
+        let finality = Finality::decode(&head.proof).unwrap();
+        let (view, height) = (
+            finality.finalization.subject.view() + 1,
+            head.block.height + 1,
+        );
         let cases = [
-            (2 * TERM_LENGTH, 2 * TERM_LENGTH, false),
-            (2 * TERM_LENGTH - 1, TERM_LENGTH, true),
+            (view + 7, height + 8, false),
+            (view + 14, height + 14, true),
         ];
         for (view, height, expected) in cases {
             let block = MasterBlock {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rubicon_consensus::{TERM_LENGTH, test_messages::clear_reported_stall};
+use rubicon_consensus::test_messages::clear_reported_stall;
 use rubicon_master::{ConsensusVerifier, QuorumCertificate, VoteSubject};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::simulate;
@@ -17,19 +17,19 @@ const SLOW_LINK: LinkConditions = LinkConditions {
     loss_percent: 0,
 };
 
-/// Restarts every process with logs that end in `term_count` nullified terms. `has_term` says
+/// Restarts every process with logs that end in `view_count` nullified views. `has_nullification` says
 /// whether a validator has logged the nullification with the given index.
 async fn restart_after_nullifications(
     cluster: &mut Cluster,
-    term_count: u64,
-    has_term: impl Fn(usize, u64) -> bool,
+    view_count: u64,
+    has_nullification: impl Fn(usize, u64) -> bool,
 ) {
     let epoch = cluster.genesis.first_epoch();
     let verifier = ConsensusVerifier::new(&epoch);
     cluster.observations.lock().filter = Some(Box::new(|_| None));
     cluster.start_all().await;
-    for term in 0..term_count {
-        let subject = VoteSubject::Nullify(1 + term * TERM_LENGTH);
+    for index in 0..view_count {
+        let subject = VoteSubject::Nullify(1 + index);
         let sign = |index: u16| {
             (
                 index,
@@ -46,7 +46,7 @@ async fn restart_after_nullifications(
             height: subject.view(),
             hash: epoch.id,
         };
-        for node in (0..4).filter(|&node| has_term(node, term)) {
+        for node in (0..4).filter(|&node| has_nullification(node, index)) {
             let store = cluster.get_process(node).store.as_ref().unwrap();
             store.append(key, encode(&(1_u8, &certificate)).into());
         }
@@ -65,13 +65,14 @@ async fn restart_after_nullifications(
 fn validators_fetch_the_nullifications_that_each_lacks() {
     // The second chain has been halted for hours. Its logs exceed the engine's input queue, and
     // the missing certificates exceed the budget of the resolver's channel.
-    for (term_count, timeout_ms) in [(9, 15_000), (4_201, 40_000)] {
+    for (view_count, timeout_ms) in [(9, 15_000), (4_201, 40_000)] {
         simulate(1, |context| async move {
             let mut cluster = Cluster::new(context, 4);
-            let has_term = |node, term| term == term_count - 1 || term % 2 == node as u64 % 2;
-            restart_after_nullifications(&mut cluster, term_count, has_term).await;
+            let has_nullification =
+                |node, index| index == view_count - 1 || index % 2 == node as u64 % 2;
+            restart_after_nullifications(&mut cluster, view_count, has_nullification).await;
             let elapsed_ms = cluster.wait_for_progress(timeout_ms).await;
-            println!("{term_count} terms: resumed after {elapsed_ms} ms");
+            println!("{view_count} views: resumed after {elapsed_ms} ms");
         });
     }
 }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rubicon_consensus::{Certifier, TERM_LENGTH, Voter};
+use rubicon_consensus::{Certifier, Voter};
 use rubicon_master::{CertifiedHeader, OwnerEvent, VoteSigner};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::{SimulatedContext, simulate};
@@ -16,6 +16,7 @@ const HOP_MS: u64 = 30;
 /// for the simulator's scheduling, and is less than a hop.
 const MAX_FINALITY_MS: u64 = 7 * HOP_MS - 1;
 const SHARD_COUNT: usize = 8;
+const TICK_COUNT: usize = 33;
 
 /// Stands in for the replicas of a cluster.
 struct Shards {
@@ -136,20 +137,20 @@ fn set_latency(cluster: &Cluster, latency_ms: u64) {
 }
 
 #[test]
-fn stored_block_is_final_at_its_owner_in_six_hops_across_a_leader_change() {
+fn stored_block_is_final_at_its_owner_in_six_hops_across_leader_changes() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 16).await;
         let leader = shards.cluster.get_leader();
         shards.cluster.sleep_ms(10).await;
         shards.events.lock().clear();
-        for _ in 0..TERM_LENGTH {
+        for _ in 0..TICK_COUNT {
             shards.check_tick(MAX_FINALITY_MS).await;
         }
         assert_ne!(shards.cluster.get_leader(), leader);
         shards.cluster.sleep_ms(10).await;
         let (certified, acknowledged): (Vec<OwnerEvent>, Vec<_>) = (shards.events.lock().iter())
             .partition(|event| matches!(event, OwnerEvent::Certified { .. }));
-        assert_eq!(certified.len(), SHARD_COUNT * TERM_LENGTH as usize);
+        assert_eq!(certified.len(), SHARD_COUNT * TICK_COUNT);
         assert_eq!(acknowledged, []);
     });
 }
@@ -160,11 +161,14 @@ fn large_proposal_takes_one_hop_although_a_third_of_the_relays_are_silent() {
         let shards = Shards::start(context, 31).await;
         let cluster = &shards.cluster;
         cluster.observations.lock().listed_range_count = 300;
-        shards.check_tick(MAX_FINALITY_MS).await;
-        let leader = cluster.get_leader();
-        let silent_nodes =
-            Vec::from_iter((1..=10).map(|offset| NodeId((leader as u16 + 3 * offset) % 31)));
-        cluster.fabric.partition(&silent_nodes);
+        let mut leaders = Vec::new();
+        for _ in 0..31 {
+            shards.check_tick(MAX_FINALITY_MS).await;
+            cluster.sleep_ms(HOP_MS).await;
+            leaders.push(NodeId(cluster.get_leader() as u16));
+        }
+        // The rotation repeats, so none of these leads one of the next views.
+        cluster.fabric.partition(&leaders[10..20]);
         for _ in 0..4 {
             shards.check_tick(MAX_FINALITY_MS).await;
         }
@@ -250,12 +254,12 @@ fn owners_are_certified_within_the_tick_while_the_leader_is_silent() {
 }
 
 #[test]
-fn no_term_is_nullified_at_a_round_trip_of_180_ms() {
+fn no_view_is_nullified_at_a_round_trip_of_180_ms() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 7).await;
         set_latency(&shards.cluster, 90);
         shards.cluster.observations.lock().votes.clear();
-        for _ in 0..TERM_LENGTH {
+        for _ in 0..TICK_COUNT {
             shards.check_tick(6 * 90 + HOP_MS).await;
         }
         assert_eq!(shards.cluster.count_nullify_votes(), 0);
@@ -263,11 +267,11 @@ fn no_term_is_nullified_at_a_round_trip_of_180_ms() {
 }
 
 #[test]
-fn leader_with_a_slow_link_resigns_after_one_block() {
+fn leader_with_a_slow_link_delays_one_block() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 4).await;
         let cluster = &shards.cluster;
-        for _ in 0..TERM_LENGTH + 2 {
+        for _ in 0..TICK_COUNT {
             shards.check_tick(MAX_FINALITY_MS).await;
         }
         let leader = NodeId(cluster.get_leader() as u16);

@@ -58,7 +58,7 @@ fn assert_no_interruption(cluster: &Cluster) {
             );
         }
     }
-    for event in ["payment refused", "master term nullified", "peer muted"] {
+    for event in ["payment refused", "master view nullified", "peer muted"] {
         assert_eq!(cluster.get_event_count(event), 0, "{event}");
     }
 }
@@ -331,7 +331,7 @@ fn timeouts_adapt_to_a_sudden_round_trip_above_the_probe_timeout() {
         cluster.wait_for_blocks(4, 10_000).await;
         set_latency(cluster, 400);
         cluster.sleep_ms(6_000).await;
-        let count_nullified = || cluster.get_event_count("master term nullified");
+        let count_nullified = || cluster.get_event_count("master view nullified");
         let (expected_count, height) = (count_nullified(), cluster.get_master_state().height);
         cluster.sleep_ms(15_000).await;
         assert_eq!(count_nullified(), expected_count);
@@ -351,9 +351,9 @@ fn new_epoch_keeps_the_timeouts_of_a_slow_network() {
         }
         prepare_epoch(cluster, &[]).await;
         cluster.wait_for_activation(20_000).await;
-        assert_eq!(cluster.get_event_count("master term nullified"), 0);
+        assert_eq!(cluster.get_event_count("master view nullified"), 0);
         cluster.sleep_ms(5_000).await;
-        assert_eq!(cluster.get_event_count("master term nullified"), 0);
+        assert_eq!(cluster.get_event_count("master view nullified"), 0);
         set_latency(cluster, 1);
     });
 }

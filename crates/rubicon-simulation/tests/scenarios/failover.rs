@@ -282,8 +282,7 @@ fn leader_and_standby_together_cannot_replace_a_healthy_owner() {
             cluster.clear_filter();
             let term = cluster.get_master_state().shards[SOURCE.index()].term;
             assert_eq!(term, 0, "latency_ms {latency_ms}");
-            assert_event(cluster, "master proposal refused");
-            assert!(cluster.get_height(SOURCE) >= height + 4);
+            assert!(cluster.get_height(SOURCE) >= height + 10);
         });
     }
 }

@@ -47,6 +47,30 @@ fn leader_that_delays_every_block_is_replaced() {
 }
 
 #[test]
+fn leader_that_omits_a_shard_delays_it_by_under_a_tick() {
+    run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let (leader, runtime) = (cluster.find_leader().unwrap(), cluster.runtime.clone());
+        let owner = cluster.get_owner(SOURCE);
+        let is_late =
+            || cluster.runtime.now_ms() > get_header(cluster, SOURCE).chain_time_ms + 2 * TICK_MS;
+        assert!(!poll_until(cluster, 2_000, is_late).await);
+        cluster.set_filter(move |delivery| {
+            let is_ignored = delivery.recipient == leader
+                && (runtime.now_ms() / TICK_MS).is_multiple_of(2)
+                && (delivery.channel == Channel::Submission
+                    || (delivery.origin, delivery.channel) == (owner, Channel::Tick));
+            (!is_ignored).then_some(delivery.payload)
+        });
+        cluster.sleep_ms(5_000).await;
+        assert!(
+            !poll_until(cluster, 3_000, is_late).await,
+            "a leader that omits a shard in every other tick keeps delaying it by a tick"
+        );
+    });
+}
+
+#[test]
 fn silent_leader_delays_no_payment_beyond_1700_ms() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         warm_up(cluster, Traffic::default()).await;

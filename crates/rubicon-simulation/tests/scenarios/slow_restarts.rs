@@ -145,12 +145,12 @@ fn restart_without_a_validator_and_an_owner_resumes_within_five_seconds() {
 }
 
 #[test]
-fn slow_syncs_on_every_disk_end_no_term() {
+fn slow_syncs_on_every_disk_fail_no_view() {
     run_scenario(1, ChainParameters::default(), async |cluster| {
         warm_up(cluster, Traffic::default()).await;
         set_max_sync_delay(cluster, 700);
         cluster.sleep_ms(10_000).await;
-        let count_nullifications = || cluster.get_event_count("master term nullified");
+        let count_nullifications = || cluster.get_event_count("master view nullified");
         let first_count = count_nullifications();
         cluster.sleep_ms(30_000).await;
         assert_eq!(count_nullifications(), first_count);

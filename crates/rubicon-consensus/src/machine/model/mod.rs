@@ -4,7 +4,8 @@
 //! the machine calls them, and suffer the faults. The engine may ask them for any vote that the
 //! certificates so far justify. The other validators are *abstract*: they sign whatever completes
 //! a certificate and does not contradict their earlier votes, and may all time out once. No peer remembers a lost vote.
-//! With site collectors, any validator may be the one that assembles a notarization.
+//! With site collectors, any validator may be the one that assembles a notarization. The schedule may
+//! also have replaced the leaders, which a validator with a lost disk cannot know.
 
 mod process;
 mod tests;
@@ -16,11 +17,7 @@ use rubicon_types::Hash;
 use stateright::{Model, Property};
 
 use super::rejoin::RecoveryQuery;
-use crate::{
-    TERM_LENGTH,
-    message::PeerReport,
-    schedule::{Schedule, compute_entered_view, compute_term_start},
-};
+use crate::{message::PeerReport, schedule::compute_entered_view};
 use process::{Fault, Process};
 
 const VALIDATOR_COUNT: usize = 4;
@@ -38,8 +35,10 @@ enum Bug {
     NullifiesNotarizedView,
     /// As in version 0.3.0, an empty log counts as complete.
     TrustsEmptyLog,
-    /// As without site collectors, a leader does not report its proposal as a vote.
+    /// A voter reports the leader as its only collector, although the proposal names others.
     IgnoresCollectors,
+    /// A voter reports the leader that it would expect now, and not the recipient of its vote.
+    ReportsExpectedLeader,
     AssumesNullifyVotes,
     CompletesLogEarly,
     IgnoresEnteredView,
@@ -48,14 +47,28 @@ enum Bug {
     SendsBeforeSync,
 }
 
+/// Who receives the notarize votes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Routing {
+    Leader,
+    SiteCollectors,
+    /// The schedule has changed, so that [`SUBSTITUTE_LEADER`] leads every view.
+    SubstituteLeader,
+}
+
+const SUBSTITUTE_LEADER: u16 = 2;
+
+/// The leader of `view` in the plain rotation.
+fn get_default_leader(view: u64) -> u16 {
+    (view - 1) as u16 % VALIDATOR_COUNT as u16
+}
+
 struct ConsensusModel {
-    schedule: Schedule,
     /// The views in which votes are cast.
     views: &'static [u64],
     /// The faults with their validators, which are the concrete ones. They happen in this order.
     faults: Vec<(u16, Fault)>,
-    /// Whether the proposals name site collectors.
-    has_collectors: bool,
+    routing: Routing,
     bug: Option<Bug>,
 }
 
@@ -96,15 +109,13 @@ fn list_sets() -> impl Iterator<Item = ValidatorSet> {
 
 impl State {
     /// The protocol's definition of a double vote, independent of the guard's.
-    fn is_conflict(&self, first: VoteSubject, second: VoteSubject) -> bool {
+    fn is_conflict(first: VoteSubject, second: VoteSubject) -> bool {
         match (first, second) {
             (Notarize(first), Notarize(second)) | (Finalize(first), Finalize(second)) => {
                 first.view == second.view && first != second
             }
             (Finalize(proposal), Nullify(view)) | (Nullify(view), Finalize(proposal)) => {
-                (compute_term_start(proposal.view)..=proposal.view).contains(&view)
-                    && !(self.list_finalized())
-                        .any(|entry| (view..proposal.view).contains(&entry.view))
+                proposal.view == view
             }
             _ => false,
         }
@@ -140,7 +151,7 @@ impl State {
                     .find(|entry| entry.view == child.parent_view)
             };
             let ancestry: Vec<_> = std::iter::successors(Some(tip), find_parent).collect();
-            // A nullification lets the next term build on the parent.
+            // A nullification lets the next view build on the parent.
             self.certificates.contains_key(&Nullify(tip.view))
                 || (self.list_finalized())
                     .any(|entry| entry.view <= tip.view && !ancestry.contains(&entry))
@@ -149,18 +160,8 @@ impl State {
 
     /// Whether nullifications cover every view between `parent_view` and `view`.
     fn is_valid_parent(&self, parent_view: u64, view: u64) -> bool {
-        let is_skipped = |skipped_view: u64| {
-            (self.certificates.keys()).any(|subject| {
-                matches!(subject, Nullify(nullified_view)
-                if (compute_term_start(skipped_view)..=skipped_view).contains(nullified_view))
-            })
-        };
-        let mut term_starts =
-            (compute_term_start(parent_view + 1)..view).step_by(TERM_LENGTH as usize);
-        parent_view + 1 == view
-            || (parent_view < view
-                && view == compute_term_start(view)
-                && term_starts.all(|start| is_skipped(start.max(parent_view + 1))))
+        parent_view < view
+            && (parent_view + 1..view).all(|view| self.certificates.contains_key(&Nullify(view)))
     }
 
     fn list_entered_views(&self) -> impl Iterator<Item = u64> {
@@ -215,11 +216,18 @@ impl State {
 }
 
 impl ConsensusModel {
+    fn get_leader(&self, view: u64) -> u16 {
+        match self.routing {
+            Routing::SubstituteLeader => SUBSTITUTE_LEADER,
+            _ => get_default_leader(view),
+        }
+    }
+
     /// The smallest sets of abstract validators that can complete a certificate for `subject`. A
     /// notarization also needs its leader's proposal.
     fn list_signer_sets(&self, state: &State, subject: VoteSubject) -> Vec<ValidatorSet> {
         let concrete_signers = state.find_concrete_signers(subject);
-        let leader = 1 << self.schedule.get_leader(subject.view());
+        let leader = 1 << self.get_leader(subject.view());
         let is_sufficient = |signers: ValidatorSet| {
             let signers = signers | concrete_signers;
             signers.count_ones() >= QUORUM
@@ -234,7 +242,7 @@ impl ConsensusModel {
                             && !is_sufficient(signers ^ 1 << index)
                     })
                     && !(state.list_abstract_votes(signers))
-                        .any(|vote| state.is_conflict(vote, subject))
+                        .any(|vote| State::is_conflict(vote, subject))
             })
             .collect()
     }
@@ -243,8 +251,8 @@ impl ConsensusModel {
     /// shows in a recovery query, so the leader stands for all others.
     fn find_assemblers(&self, subject: VoteSubject) -> ValidatorSet {
         match subject {
-            Notarize(_) if self.has_collectors => ValidatorSet::MAX,
-            _ => 1 << self.schedule.get_leader(subject.view()),
+            Notarize(_) if self.routing == Routing::SiteCollectors => ValidatorSet::MAX,
+            _ => 1 << self.get_leader(subject.view()),
         }
     }
 
@@ -263,7 +271,8 @@ impl ConsensusModel {
     fn is_canonical(&self, state: &State, signers: ValidatorSet) -> bool {
         let has_no_role = |index: &u16| {
             !state.processes.contains_key(index)
-                && (self.views.iter()).all(|&view| self.schedule.get_leader(view) != *index)
+                && (self.views.iter())
+                    .all(|&view| ![self.get_leader(view), get_default_leader(view)].contains(index))
         };
         list_members(signers).filter(has_no_role).all(|signer| {
             let mut skipped = list_members(!signers & ((1 << signer) - 1)).filter(has_no_role);
@@ -293,20 +302,30 @@ impl ConsensusModel {
 
     fn create_report(&self, state: &State, peer: u16, is_stalled: bool) -> PeerReport {
         let process = state.processes.get(&peer);
-        let is_only_collector = |view| {
-            self.schedule.get_leader(view) == peer
-                && (!self.has_collectors || self.bug == Some(Bug::IgnoresCollectors))
+        let view = state.find_view(peer);
+        let has_voted = (state.list_valid_votes(view).into_iter())
+            .any(|vote| matches!(vote, Notarize(_)) && state.has_voted(peer, vote));
+        let collector = match (self.routing, self.bug) {
+            (_, Some(Bug::ReportsExpectedLeader)) => Some(get_default_leader(view)),
+            (Routing::SiteCollectors, bug) if bug != Some(Bug::IgnoresCollectors) => None,
+            _ => Some(self.get_leader(view)),
         };
+        // An abstract collector's own vote stands for the notarization that it has assembled.
+        let collector =
+            collector.filter(|&collector| has_voted && (process.is_some() || collector != peer));
+        let ignored_view = collector.map(|_| view);
         let notarized_views = (state.list_abstract_votes(1 << peer))
             .filter_map(|vote| matches!(vote, Notarize(_)).then_some(vote.view()))
-            .chain(process.map(|process| process.find_notarized_view(is_only_collector)));
+            .filter(|&view| Some(view) != ignored_view)
+            .chain(process.map(|process| process.find_notarized_view(ignored_view)));
         PeerReport {
             is_log_complete: process.is_none_or(|process| process.is_log_complete),
             is_voting: process.is_none_or(Process::is_voting),
             notarized_view: match self.bug {
                 Some(Bug::NullifiesNotarizedView) => 0,
-                _ => notarized_views.fold(state.find_view(peer) - 1, u64::max),
+                _ => notarized_views.fold(view - 1, u64::max),
             },
+            sole_collector: ignored_view.zip(collector),
             stalled_ms: if is_stalled { u64::MAX } else { 0 },
         }
     }
@@ -351,7 +370,7 @@ impl Model for ConsensusModel {
         if state.timed_out_view.is_none() && incomplete.count() > 1 {
             let can_nullify = |view: &&u64| {
                 !(state.list_abstract_votes(ValidatorSet::MAX))
-                    .any(|vote| state.is_conflict(vote, Nullify(**view)))
+                    .any(|vote| State::is_conflict(vote, Nullify(**view)))
             };
             let views = self.views.iter().filter(is_entered).filter(can_nullify);
             actions.extend(views.map(|&view| Action::TimeOut(view)));
@@ -395,7 +414,7 @@ impl Model for ConsensusModel {
                 let votes = &next.processes[&index].signed_votes;
                 next.has_double_vote |= votes.contains(&subject)
                     && (votes.iter()).any(|&vote| {
-                        state.is_conflict(vote, subject) && !self.is_void(state, vote)
+                        State::is_conflict(vote, subject) && !self.is_void(state, vote)
                     });
                 Some(next)
             }
@@ -438,7 +457,7 @@ impl Model for ConsensusModel {
                         || state.has_voted(peer, Nullify(view))
                 };
                 update_process(validator, &|process| {
-                    process.handle_recovery_query(&query, &self.schedule, has_nullified)
+                    process.handle_recovery_query(&query, has_nullified)
                 })
             }
         }

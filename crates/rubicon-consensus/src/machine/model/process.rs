@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use rubicon_master::VoteSubject;
 
-use super::Bug;
+use super::{Bug, VALIDATOR_COUNT};
 use crate::{
     machine::{
         guard::{Verdict, VoteFloors, VoteGuard},
         rejoin::{RecoveryQuery, VotingStatus},
     },
-    schedule::{Schedule, compute_entered_view},
+    schedule::compute_entered_view,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -75,8 +75,8 @@ impl Process {
         self.guard.is_voting()
     }
 
-    pub fn find_notarized_view(&self, is_only_collector: impl Fn(u64) -> bool) -> u64 {
-        (self.guard.find_last_notarized_view(is_only_collector)).max(self.assembled_view)
+    pub fn find_notarized_view(&self, ignored_view: Option<u64>) -> u64 {
+        (self.guard.find_last_notarized_view(ignored_view)).max(self.assembled_view)
     }
 
     pub fn sync_log(&mut self) {
@@ -117,10 +117,14 @@ impl Process {
     pub fn handle_recovery_query(
         &mut self,
         query: &RecoveryQuery,
-        schedule: &Schedule,
         has_nullified: impl Fn(u16, u64) -> bool,
     ) {
-        query.update_guard(&mut self.guard, self.log.status, schedule, has_nullified);
+        query.update_guard(
+            &mut self.guard,
+            self.log.status,
+            VALIDATOR_COUNT,
+            has_nullified,
+        );
     }
 
     /// What the driver does after each event.

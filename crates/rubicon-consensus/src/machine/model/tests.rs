@@ -1,37 +1,31 @@
 //! The configurations that are checked.
 
-use rubicon_types::Hash;
 use stateright::{Checker, HasDiscoveries, Model};
 
-use super::{Bug, ConsensusModel, Fault, Fault::*, NO_DOUBLE_VOTE, NO_FORK, VALIDATOR_COUNT};
-use crate::{TERM_LENGTH, schedule::Schedule};
+use super::{Bug, ConsensusModel, Fault, Fault::*, NO_DOUBLE_VOTE, NO_FORK, Routing, Routing::*};
 
-const NEXT_TERM: u64 = TERM_LENGTH + 1;
-
-/// The views with votes, and the faults. Each fault names its validator by the term that it leads.
-type Configuration = (&'static [u64], &'static [(u64, Fault)]);
+/// The views with votes, and the faults. Validator 0 leads view 1 in the plain rotation.
+type Configuration = (&'static [u64], &'static [(u16, Fault)]);
 
 fn create_model(
     (views, faults): Configuration,
-    has_collectors: bool,
+    routing: Routing,
     bug: Option<Bug>,
 ) -> ConsensusModel {
-    let schedule = Schedule::new(Hash::ZERO, VALIDATOR_COUNT);
-    let resolve_fault = |&(term, fault)| (schedule.get_leader(term * TERM_LENGTH + 1), fault);
     ConsensusModel {
-        faults: faults.iter().map(resolve_fault).collect(),
-        schedule,
+        faults: faults.to_vec(),
         views,
-        has_collectors,
+        routing,
         bug,
     }
 }
 
 fn check_exhaustively(configurations: &[Configuration]) {
-    let cases = (configurations.iter())
-        .flat_map(|&configuration| [(configuration, false), (configuration, true)]);
-    for case @ (configuration, has_collectors) in cases {
-        let checker = create_model(configuration, has_collectors, None)
+    let cases = (configurations.iter()).flat_map(|&configuration| {
+        [Leader, SiteCollectors, SubstituteLeader].map(|routing| (configuration, routing))
+    });
+    for case @ (configuration, routing) in cases {
+        let checker = create_model(configuration, routing, None)
             .checker()
             .spawn_dfs()
             .join();
@@ -41,7 +35,11 @@ fn check_exhaustively(configurations: &[Configuration]) {
 }
 
 fn assert_violation(configuration: Configuration, bug: Option<Bug>, property: &'static str) {
-    let checker = create_model(configuration, true, bug).checker();
+    let routing = match bug {
+        Some(Bug::ReportsExpectedLeader) => SubstituteLeader,
+        _ => SiteCollectors,
+    };
+    let checker = create_model(configuration, routing, bug).checker();
     let checker = checker.finish_when(HasDiscoveries::AllOf([property].into()));
     let path = checker.spawn_dfs().join().discovery(property);
     let path = path.unwrap_or_else(|| panic!("{bug:?} keeps the property: {property}"));
@@ -53,7 +51,7 @@ fn one_faulty_validator_never_votes_twice() {
     check_exhaustively(&[
         (&[1, 2], &[(0, PowerLoss)]),
         (&[1, 2], &[(0, Restore)]),
-        (&[1, NEXT_TERM], &[(1, Wipe)]),
+        (&[1, 2], &[(1, Wipe)]),
     ]);
 }
 
@@ -62,6 +60,14 @@ fn one_faulty_validator_never_votes_twice() {
 fn leader_does_not_deny_the_notarization_of_another_collector() {
     let configuration: Configuration = (&[1], &[(1, Wipe), (0, Kill)]);
     assert_violation(configuration, Some(Bug::IgnoresCollectors), NO_DOUBLE_VOTE);
+    check_exhaustively(&[configuration]);
+}
+
+#[test]
+fn validator_that_the_schedule_has_replaced_does_not_deny_a_notarization() {
+    let configuration: Configuration = (&[1], &[(1, Wipe)]);
+    let bug = Some(Bug::ReportsExpectedLeader);
+    assert_violation(configuration, bug, NO_DOUBLE_VOTE);
     check_exhaustively(&[configuration]);
 }
 
@@ -88,10 +94,7 @@ fn planted_bugs_are_found() {
         ((&[1], &[(0, Kill)]), Bug::IgnoresEnteredView),
         ((&[1], &[(0, Kill)]), Bug::IgnoresLoggedVotes),
         ((&[1], &[(0, PowerLoss)]), Bug::SendsBeforeSync),
-        (
-            (&[1, NEXT_TERM], &[(0, Wipe), (0, Kill)]),
-            Bug::IgnoresLoggedFloors,
-        ),
+        ((&[1, 2], &[(0, Wipe), (0, Kill)]), Bug::IgnoresLoggedFloors),
     ];
     for (configuration, bug) in cases {
         assert_violation(configuration, Some(bug), NO_DOUBLE_VOTE);
@@ -111,10 +114,10 @@ fn undetected_restore_can_cause_a_double_vote() {
 fn one_faulty_validator_never_votes_twice_in_larger_models() {
     check_exhaustively(&[
         (&[1, 2], &[(1, Wipe), (1, PowerLoss)]),
-        (&[1, NEXT_TERM], &[(0, Wipe), (0, PowerLoss)]),
-        (&[1, NEXT_TERM], &[(0, PowerLoss), (0, Restore)]),
-        (&[1, NEXT_TERM], &[(1, Wipe), (1, Kill)]),
-        (&[1, 2, NEXT_TERM], &[(0, Wipe)]),
+        (&[1, 2], &[(0, Wipe), (0, PowerLoss)]),
+        (&[1, 2], &[(0, PowerLoss), (0, Restore)]),
+        (&[1, 2], &[(1, Wipe), (1, Kill)]),
+        (&[1, 2, 3], &[(0, Wipe)]),
     ]);
 }
 
@@ -126,6 +129,6 @@ fn two_lost_disks_cause_no_double_vote_in_larger_models() {
     check_exhaustively(&[
         configuration,
         (&[1, 2], &[(0, Wipe), (1, Wipe)]),
-        (&[1, NEXT_TERM], &[(0, Wipe), (1, Restore)]),
+        (&[1, 2], &[(0, Wipe), (1, Restore)]),
     ]);
 }

@@ -6,11 +6,11 @@ use rubicon_master::{EpochEnd, MasterBlock};
 use rubicon_types::{EpochConfig, NodeId, decode, encode};
 
 use super::fixture::{Fixture, derive_key};
-use crate::{message::PeerRequest, schedule::TERM_LENGTH};
+use crate::message::PeerRequest;
 
 #[test]
-fn large_proposals_of_the_next_term_are_bounded_and_do_not_displace_the_current_one() {
-    let mut fixture = Fixture::start_voting(2);
+fn large_proposals_of_later_views_are_bounded_and_do_not_displace_the_current_one() {
+    let mut fixture = Fixture::start_voting_among(10, 11);
     let config = EpochConfig {
         collators: vec![derive_key(0).public_key(); 250_000],
         ..EpochConfig::new(0)
@@ -26,13 +26,13 @@ fn large_proposals_of_the_next_term_are_bounded_and_do_not_displace_the_current_
             epoch_end: Some(Arc::clone(&epoch_end)),
             ..MasterBlock::default()
         };
-        fixture.receive_proposal(TERM_LENGTH + index, &block)
+        fixture.receive_proposal(1 + index, &block)
     }));
     let held_views = proposals.iter().filter_map(|proposal| {
         let request = encode(&(1_u32, PeerRequest::GetProposal(proposal.block_hash)));
         let response = (fixture.machine).answer_request(fixture.get_now(), NodeId(0), &request);
         let block: Option<MasterBlock> = decode(&response.unwrap()).unwrap();
-        block.map(|_| proposal.view - TERM_LENGTH)
+        block.map(|_| proposal.view - 1)
     });
     assert_eq!(Vec::from_iter(held_views), [1, 2, 3, 4]);
     let block = fixture.create_block(1, &[]).block;

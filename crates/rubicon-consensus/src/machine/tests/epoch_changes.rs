@@ -16,7 +16,6 @@ use crate::{
     last_blocks::prove_next_block,
     machine::{Action, ConsensusEvent, Event, Reply},
     message::{Checkpoint, TickMessage},
-    schedule::TERM_LENGTH,
 };
 
 impl Fixture {
@@ -83,10 +82,9 @@ impl Fixture {
         self.wait_until(Self::take_replies).1 == [Reply::Verdict(true)]
     }
 
-    fn request_proposal_after(&mut self, view: u64, parent_hash: Hash) -> (u64, Vec<Reply>) {
+    fn request_proposal_after(&mut self, parent_hash: Hash) -> (u64, Vec<Reply>) {
         self.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
-            view,
             parent_hash,
         });
         self.wait_until(Self::take_replies)
@@ -118,7 +116,7 @@ fn leader_ends_the_epoch_with_the_valid_statements_that_it_receives() {
     }
     fixture.commit_block(2, &[]);
     fixture.advance_to(TICK_MS + 50);
-    let (_, replies) = fixture.request_proposal_after(3, fixture.get_state().block_hash);
+    let (_, replies) = fixture.request_proposal_after(fixture.get_state().block_hash);
     let [Reply::Proposal(block_hash)] = replies[..] else {
         panic!("replies are {replies:?}; expected one proposal");
     };
@@ -153,21 +151,19 @@ fn only_the_last_block_itself_follows_it_whatever_its_age() {
     let (child, _) = state.build_block(&state.config, 0, vec![], vec![]).unwrap();
     assert!(!fixture.verify_proposal(3, &child).1);
     fixture.advance_to(10_000);
-    assert!(fixture.accepts_reproposal(TERM_LENGTH + 1, state.block_hash));
+    assert!(fixture.accepts_reproposal(4, state.block_hash));
 }
 
 #[test]
-fn leader_proposes_the_last_block_again_after_200_ms_or_at_the_start_of_its_term() {
-    for (term, view, expected_ms) in [(0, 3, 200), (1, TERM_LENGTH + 1, 0)] {
-        let mut fixture = start_prepared(term);
-        let hash = fixture
-            .receive_proposal(2, &fixture.create_last_block().block.block)
-            .block_hash;
-        assert_eq!(
-            fixture.request_proposal_after(view, hash),
-            (expected_ms, vec![Reply::Proposal(hash)])
-        );
-    }
+fn leader_proposes_the_last_block_again_after_150_ms() {
+    let mut fixture = start_prepared(2);
+    let hash = fixture
+        .receive_proposal(2, &fixture.create_last_block().block.block)
+        .block_hash;
+    assert_eq!(
+        fixture.request_proposal_after(hash),
+        (150, vec![Reply::Proposal(hash)])
+    );
 }
 
 #[test]

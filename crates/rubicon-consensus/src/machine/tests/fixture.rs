@@ -23,7 +23,6 @@ use crate::{
     },
     members::Members,
     message::{Checkpoint, ConsensusMessage, PeerReport, Vote},
-    schedule::TERM_LENGTH,
 };
 
 pub const START_MS: u64 = 1_000_000 * TICK_MS;
@@ -33,6 +32,7 @@ pub const HEALTHY_REPORT: PeerReport = PeerReport {
     is_log_complete: true,
     is_voting: true,
     notarized_view: 0,
+    sole_collector: None,
     stalled_ms: 0,
 };
 
@@ -127,9 +127,7 @@ impl Fixture {
             )
         };
         let members = Arc::new(create_members(match process {
-            Process::Leader(term) => {
-                (create_members(0).schedule).get_leader(term * TERM_LENGTH + 1)
-            }
+            Process::Leader(term) => (create_members(0).schedule).get_leader(term + 1),
             Process::Collator => validator_count,
             Process::Verifier => validator_count + 2,
         }));
@@ -208,7 +206,7 @@ impl Fixture {
     }
 
     pub fn get_term_leader(&self, term: u64) -> u16 {
-        self.members.schedule.get_leader(term * TERM_LENGTH + 1)
+        self.members.schedule.get_leader(term + 1)
     }
 
     pub fn get_collator(&self, index: usize) -> u16 {

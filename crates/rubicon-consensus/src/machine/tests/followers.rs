@@ -269,7 +269,7 @@ fn collator_takes_a_proposal_only_from_the_leader_and_only_with_a_valid_finaliza
 fn collator_that_missed_a_block_requests_it_from_the_leader() {
     let mut fixture = Fixture::new(Process::Collator, 4);
     let (leader, blocks) = (
-        fixture.get_term_leader(0),
+        fixture.get_term_leader(1),
         fixture.create_blocks(2, START_MS),
     );
     fixture.take_update_requests();

@@ -9,7 +9,6 @@ use super::fixture::{Fixture, Process, START_MS, derive_key};
 use crate::{
     machine::{Action, Event, Reply},
     message::{Acknowledgement, Submission},
-    schedule::TERM_LENGTH,
 };
 
 impl Fixture {
@@ -149,13 +148,13 @@ fn certificate_goes_to_the_leader_at_the_next_tick_and_then_to_all_each_tick_unt
     let mut fixture = certify_late_block();
     let expected = (TICK_MS, vec![vec![fixture.get_term_leader(0)]]);
     assert_eq!(fixture.wait_until(Fixture::take_submissions), expected);
-    fixture.commit_block(TERM_LENGTH, &[]);
+    fixture.commit_block(1, &[]);
     assert_eq!(fixture.take_submissions(), [[fixture.get_term_leader(1)]]);
     for tick in [2, 3] {
         let expected = (tick * TICK_MS, vec![fixture.list_validators()]);
         assert_eq!(fixture.wait_until(Fixture::take_submissions), expected);
     }
-    fixture.commit_block(TERM_LENGTH + 1, &[0]);
+    fixture.commit_block(2, &[0]);
     fixture.advance_to(10 * TICK_MS);
     assert!(fixture.take_submissions().is_empty());
 }
@@ -173,7 +172,7 @@ fn validator_forwards_a_new_certificate_to_the_leader_and_again_to_the_next() {
     let mut fixture = Fixture::start_voting(2);
     fixture.receive_next_certificate();
     fixture.receive_next_certificate();
-    fixture.commit_block(TERM_LENGTH, &[]);
+    fixture.commit_block(1, &[]);
     assert_eq!(
         fixture.take_submissions(),
         [0, 1].map(|term| [fixture.get_term_leader(term)])
@@ -183,7 +182,7 @@ fn validator_forwards_a_new_certificate_to_the_leader_and_again_to_the_next() {
 #[test]
 fn validator_of_a_large_set_forwards_and_requires_only_some_shards_at_a_time() {
     for (included_count, expected) in [(2, true), (1, false)] {
-        let mut fixture = Fixture::start_voting_among(1, 256);
+        let mut fixture = Fixture::start_voting_among(2, 256);
         let take_shards = |fixture: &mut Fixture| {
             let messages = fixture.take_messages(Channel::Submission).into_iter();
             let certificates = messages.flat_map(|(_, submission)| match submission {
@@ -201,8 +200,8 @@ fn validator_of_a_large_set_forwards_and_requires_only_some_shards_at_a_time() {
         assert_eq!(fixture.verify_proposal(1, &block.block.block).1, expected);
         fixture.handle_event(Event::BlockAdopted(block));
         let replacements = take_shards(&mut fixture);
-        assert_eq!(replacements.len(), included_count);
-        assert!(replacements.iter().all(|shard| !forwarded.contains(shard)));
+        assert_eq!(replacements.len(), 2);
+        assert!((replacements.iter()).all(|shard| !forwarded[..included_count].contains(shard)));
     }
 }
 
@@ -291,9 +290,9 @@ fn inclusion_duty_starts_again_for_a_new_leader() {
         let mut fixture = Fixture::start_voting(2);
         fixture.receive_next_certificate();
         fixture.advance_to(TICK_MS);
-        fixture.commit_block(TERM_LENGTH, &[]);
+        fixture.commit_block(1, &[]);
         fixture.advance_to(TICK_MS + supplied_ms);
-        assert_eq!(fixture.accepts_empty_block(TERM_LENGTH + 1), expected);
+        assert_eq!(fixture.accepts_empty_block(2), expected);
     }
 }
 
@@ -302,7 +301,7 @@ fn failover_is_awaited_on_the_local_clock_and_refused_100_ms_after_a_certificate
     let verify_failover = |certified_before_ms: Option<u64>| {
         let mut fixture = Fixture::start_voting(1);
         // Shard 0 stops after ten ticks. The block that replaces its owner is proposed early.
-        let (view, block) = (1..TERM_LENGTH)
+        let (view, block) = (1..32)
             .find_map(|view| {
                 let (parent, elapsed_ms) = (fixture.get_state(), (view - 1) * TICK_MS);
                 let create_header = |shard| Header {
@@ -341,7 +340,7 @@ fn withheld_certificate_does_not_end_an_honest_term() {
     // Each of 256 validators forwards two shards at a time.
     let mut fixture = Fixture::start_voting_among(1, 256);
     // Shard 0 stops after ten ticks, until a block replaces its owner.
-    let (view, block, headers) = (1..TERM_LENGTH)
+    let (view, block, headers) = (1..32)
         .find_map(|view| {
             let (parent, time_ms) = (fixture.get_state(), START_MS + (view - 1) * TICK_MS);
             let create_header = |shard| Header {

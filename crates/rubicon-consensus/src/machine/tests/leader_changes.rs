@@ -2,7 +2,7 @@
 
 use rubicon_master::{
     MasterBlock,
-    VoteSubject::{Finalize, Nullify},
+    VoteSubject::{Finalize, Notarize, Nullify},
 };
 use rubicon_network::Channel;
 use rubicon_types::TICK_MS;
@@ -11,7 +11,6 @@ use super::fixture::{CALL, Fixture, HEALTHY_REPORT, Process, START_MS, create_pr
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, Event, ProbeResult},
     message::ConsensusMessage,
-    schedule::TERM_LENGTH,
 };
 
 impl Fixture {
@@ -67,7 +66,7 @@ fn proposal_is_awaited_for_250_ms_after_the_vote_for_most_shards_except_by_its_l
         (0, &[0, 1, 2, 3], 360),
     ];
     for (term, shards, expected_ms) in cases {
-        let mut fixture = start_verifier(term);
+        let mut fixture = start_verifier(term + 1);
         fixture.advance_to(TICK_MS + 40);
         fixture.store_blocks(shards);
         assert_eq!(fixture.measure_timeout_ms(2), expected_ms, "{shards:?}");
@@ -76,7 +75,7 @@ fn proposal_is_awaited_for_250_ms_after_the_vote_for_most_shards_except_by_its_l
 
 #[test]
 fn vote_that_follows_its_ticks_proposal_starts_no_timeout() {
-    let mut fixture = start_verifier(1);
+    let mut fixture = start_verifier(3);
     let proposal = fixture.receive_proposal(2, &fixture.create_block(2, &[0, 1, 2]).block.block);
     fixture.advance_to(TICK_MS + 10);
     fixture.store_blocks(&[0, 1, 2, 3]);
@@ -85,9 +84,9 @@ fn vote_that_follows_its_ticks_proposal_starts_no_timeout() {
 }
 
 #[test]
-fn finalization_is_awaited_for_450_ms_after_the_proposal_or_after_it_was_due() {
+fn notarization_is_awaited_for_450_ms_after_the_proposal_or_after_it_was_due() {
     for (is_due, expected_ms) in [(false, 450), (true, 350)] {
-        let mut fixture = start_verifier(1);
+        let mut fixture = start_verifier(2);
         if is_due {
             fixture.store_blocks(&[0, 1, 2, 3]);
         }
@@ -98,11 +97,11 @@ fn finalization_is_awaited_for_450_ms_after_the_proposal_or_after_it_was_due() {
 }
 
 #[test]
-fn margin_grows_after_every_four_failed_terms_in_a_row_up_to_fourfold() {
+fn margin_grows_after_every_four_failed_views_in_a_row_up_to_fourfold() {
     let mut fixture = Fixture::start_voting_among(20, 21);
-    let timeouts_ms = Vec::from_iter((0..18).map(|term| {
-        let timeout_ms = fixture.measure_timeout_ms(term * TERM_LENGTH + 1);
-        fixture.report_certificate(Nullify(term * TERM_LENGTH + 1));
+    let timeouts_ms = Vec::from_iter((1..=18).map(|view| {
+        let timeout_ms = fixture.measure_timeout_ms(view);
+        fixture.report_certificate(Nullify(view));
         timeout_ms
     }));
     let expected_ms = [&[1_000][..], &[250; 3], &[500; 4], &[750; 4], &[1_000; 6]];
@@ -110,26 +109,47 @@ fn margin_grows_after_every_four_failed_terms_in_a_row_up_to_fourfold() {
 }
 
 #[test]
-fn margin_grows_if_half_of_the_terms_fail_but_not_if_a_third_do() {
-    for (period, expected_ms) in [(2, 1_250), (3, 1_000)] {
+fn margin_grows_if_three_quarters_of_the_views_fail_but_not_if_half_do() {
+    for (failed_count, expected_ms) in [(3, 1_250), (2, 1_000)] {
         let mut fixture = Fixture::start_voting_among(30, 31);
-        for term in 0..28 {
-            let views = term * TERM_LENGTH + 1..=(term + 1) * TERM_LENGTH;
-            match term % period {
-                0 => fixture.report_certificate(Nullify(*views.start())),
-                _ => views.for_each(|view| {
-                    fixture.report_certificate(Finalize(create_proposal(
-                        view,
-                        &MasterBlock::default(),
-                    )));
-                }),
-            }
+        for view in 1..=28 {
+            fixture.report_certificate(match (view - 1) % 4 < failed_count {
+                true => Nullify(view),
+                false => Finalize(create_proposal(view, &MasterBlock::default())),
+            });
         }
-        assert_eq!(
-            fixture.measure_timeout_ms(28 * TERM_LENGTH + 1),
-            expected_ms
-        );
+        assert_eq!(fixture.measure_timeout_ms(29), expected_ms);
     }
+}
+
+#[test]
+fn margin_grows_if_views_are_notarized_only_after_their_timeouts() {
+    let mut fixture = Fixture::start_voting_among(20, 21);
+    let timeouts_ms = [1, 2, 3, 4, 5].map(|view| {
+        let timeout_ms = fixture.measure_timeout_ms(view);
+        fixture.enter_view(view + 1);
+        timeout_ms
+    });
+    assert_eq!(timeouts_ms, [1_000, 1_000, 1_000, 1_000, 1_250]);
+}
+
+#[test]
+fn validator_that_has_timed_out_notarizes_a_late_proposal_but_does_not_finalize_it() {
+    let mut fixture = Fixture::start_voting(2);
+    fixture.measure_timeout_ms(1);
+    let proposal = fixture.receive_proposal(1, &fixture.create_block(1, &[]).block.block);
+    assert!(fixture.casts_vote(Notarize(proposal)));
+    assert!(!fixture.casts_vote(Finalize(proposal)));
+}
+
+#[test]
+fn failed_probe_of_the_current_leader_ends_the_wait_for_its_proposal() {
+    let mut fixture = Fixture::start_voting(3);
+    let leaders = [0, 1, 2].map(|term| fixture.get_term_leader(term));
+    fixture.advance_to(400);
+    let results = leaders.into_iter().zip([None, Some(0), Some(0)]);
+    fixture.answer_probes(&Vec::from_iter(results));
+    assert_eq!(fixture.measure_timeout_ms(1), 0);
 }
 
 #[test]
@@ -145,30 +165,24 @@ fn margin_doubles_while_few_more_than_a_quorum_are_reachable() {
 #[test]
 fn block_that_is_dated_ahead_delays_no_successor() {
     let mut fixture = Fixture::start_voting(1);
-    let block = fixture.create_block_at(
-        &fixture.get_state(),
-        TERM_LENGTH,
-        START_MS + 1_000,
-        Vec::new(),
-    );
+    let block = fixture.create_block_at(&fixture.get_state(), 1, START_MS + 1_000, Vec::new());
     fixture.handle_event(Event::BlockAdopted(block));
-    fixture.request_proposal(TERM_LENGTH + 1);
+    fixture.request_proposal();
     assert_eq!(fixture.wait_until(Fixture::take_replies).0, 150);
 }
 
 #[test]
-fn new_leader_waits_for_the_tick_unless_its_parent_stays_unfinalized_for_50_ms() {
-    for (is_parent_final, expected_ms) in [(true, 750), (false, 250)] {
+fn leader_waits_for_the_tick_unless_shard_blocks_stay_unfinalized_for_150_ms() {
+    let cases: [(&[usize], _, _); 3] = [(&[0], true, 750), (&[0], false, 350), (&[], false, 750)];
+    for (shards, is_parent_final, expected_ms) in cases {
         let mut fixture = Fixture::start_voting(1);
         fixture.advance_to(200);
-        let proposal = fixture.receive_proposal(1, &fixture.create_block(1, &[]).block.block);
+        let proposal = fixture.receive_proposal(1, &fixture.create_block(1, shards).block.block);
         if is_parent_final {
             fixture.report_certificate(Finalize(proposal));
         }
-        fixture.report_certificate(Nullify(2));
         fixture.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
-            view: TERM_LENGTH + 1,
             parent_hash: proposal.block_hash,
         });
         assert_eq!(fixture.wait_until(Fixture::take_replies).0, expected_ms);
@@ -198,13 +212,12 @@ fn first_probe_of_a_connection_counts_only_without_any_estimate() {
 #[test]
 fn nullifications_in_the_log_do_not_extend_the_timeouts_after_a_restart() {
     let mut fixture = Fixture::new(Process::Leader(10), 11);
-    // Each term is nullified in its last view.
-    let certificates = (1..=8).map(|term| fixture.create_certificate(Nullify(term * TERM_LENGTH)));
+    let certificates = (1..=8).map(|view| fixture.create_certificate(Nullify(view)));
     fixture.start_validator(certificates.collect(), true);
-    let view = 8 * TERM_LENGTH + 1;
+    let view = 9;
     fixture.complete_query(view, HEALTHY_REPORT, true);
     fixture.report_certificate(Nullify(view));
-    assert_eq!(fixture.measure_timeout_ms(view + TERM_LENGTH), 1_000);
+    assert_eq!(fixture.measure_timeout_ms(view + 1), 1_000);
 }
 
 #[test]
@@ -215,7 +228,7 @@ fn leader_whose_connection_or_probe_failed_is_awaited_for_30_ms_at_any_round_tri
     fixture.answer_probes(&[(failed_leader, None), (distant_leader, Some(200))]);
     assert_eq!(fixture.measure_timeout_ms(1), 30);
     fixture.report_certificate(Nullify(1));
-    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 30);
+    assert_eq!(fixture.measure_timeout_ms(2), 30);
 }
 
 #[test]
@@ -228,13 +241,13 @@ fn slow_votes_do_not_extend_the_wait_in_a_view_that_cannot_be_finalized() {
     ];
     for (failed_terms, nullifying_terms, expected_ms) in cases {
         let mut fixture = Fixture::start_voting_among(10, 11);
-        for view in [0, 1, 2, 3, 4, 5].map(|term| term * TERM_LENGTH + 1) {
+        for view in 1..=6 {
             fixture.take_votes();
             fixture.measure_timeout_ms(view);
             fixture.advance_to(fixture.elapsed_ms + 2_000);
             fixture.report_certificate(Nullify(view));
         }
-        let view = 6 * TERM_LENGTH + 1;
+        let view = 7;
         fixture.receive_proposal(view, &fixture.create_block(view, &[]).block.block);
         let failed = failed_terms
             .iter()
@@ -255,7 +268,7 @@ fn vote_of_a_suspected_leader_ends_the_suspicion() {
     fixture.answer_probes(&[(next_leader, None)]);
     fixture.receive_nullify_vote(next_leader, 1);
     fixture.report_certificate(Nullify(1));
-    assert_eq!(fixture.measure_timeout_ms(TERM_LENGTH + 1), 1_000);
+    assert_eq!(fixture.measure_timeout_ms(2), 1_000);
 }
 
 #[test]
@@ -320,17 +333,14 @@ fn probe_timeout_doubles_only_if_most_probes_time_out_and_adds_no_slack() {
         });
         assert_eq!(timeouts_ms, [expected_probe_ms]);
         fixture.report_certificate(Nullify(1));
-        assert_eq!(
-            fixture.measure_timeout_ms(TERM_LENGTH + 1),
-            expected_leader_ms
-        );
+        assert_eq!(fixture.measure_timeout_ms(2), expected_leader_ms);
     }
 }
 
 #[test]
-fn next_six_leaders_are_probed_twice_a_second() {
+fn current_leader_and_the_next_five_are_probed_twice_a_second() {
     let mut fixture = Fixture::start_voting_among(3, 10);
-    let expected = [1, 2, 4, 5, 6, 7].map(|term| fixture.get_term_leader(term));
+    let expected = [0, 1, 2, 4, 5, 6].map(|term| fixture.get_term_leader(term));
     for expected_ms in [500, 1_000] {
         fixture.answer_probes(&[]);
         assert_eq!(
@@ -377,24 +387,6 @@ fn collector_sends_a_nullification_to_all_and_again_to_a_peer_that_repeats_its_v
         Vec::from_iter(messages.filter_map(select_certificate)),
         expected
     );
-}
-
-#[test]
-fn only_the_leader_resigns_after_a_block_that_exceeds_the_median_by_100_ms() {
-    for (term, latency_ms, expected) in [(1, 151, true), (1, 150, false), (2, 151, false)] {
-        let mut fixture = Fixture::start_voting(term);
-        for view in 1..=TERM_LENGTH + 1 {
-            fixture.advance_to(view * TICK_MS + if view > TERM_LENGTH { latency_ms } else { 50 });
-            let block = fixture.create_block(view, &[0, 1, 2]).block;
-            let proposal = fixture.receive_proposal(view, &block.block);
-            fixture.report_certificate(Finalize(proposal));
-        }
-        let resignation = (fixture.list_validators(), Nullify(TERM_LENGTH + 2));
-        assert_eq!(
-            fixture.take_votes().first(),
-            expected.then_some(&resignation)
-        );
-    }
 }
 
 #[test]

@@ -13,7 +13,6 @@ use super::fixture::{CALL, Fixture, Process, SHARD_COUNT, START_MS, create_propo
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, Event, JournalRecord, Reply},
     message::{ConsensusMessage, LeaderMessage, StoredBlockReport, TickMessage},
-    schedule::TERM_LENGTH,
 };
 
 impl Fixture {
@@ -85,10 +84,9 @@ impl Fixture {
         self.receive_tick_messages(headers.iter().map(create_message).collect());
     }
 
-    pub fn request_proposal(&mut self, view: u64) {
+    pub fn request_proposal(&mut self) {
         self.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
-            view,
             parent_hash: self.get_state().block_hash,
         });
     }
@@ -148,7 +146,7 @@ fn start_verifier() -> Fixture {
 
 /// The leader of view 2 at the second tick, with a header of each shard.
 fn start_leader(validator_count: u16, range_count: usize) -> (Fixture, Vec<Header>) {
-    let mut fixture = Fixture::start_voting_among(0, validator_count);
+    let mut fixture = Fixture::start_voting_among(1, validator_count);
     fixture.commit_block(1, &[0, 1, 2, 3]);
     fixture.advance_to(TICK_MS);
     let mut headers = Vec::from_iter((0..SHARD_COUNT).map(|shard| fixture.create_header(shard)));
@@ -173,7 +171,7 @@ fn verifier_votes_once_it_has_stored_every_running_shard() {
     fixture.store_blocks(&[3]);
     assert_eq!(
         fixture.take_tick_messages(),
-        [(vec![fixture.get_term_leader(0)], 4)]
+        [(vec![fixture.get_term_leader(1)], 4)]
     );
 }
 
@@ -218,7 +216,7 @@ fn one_vote_lists_the_blocks_of_all_processes_of_a_validator() {
     fixture.receive_report(SECOND_PROCESS, 0, 3);
     assert_eq!(
         fixture.take_tick_messages(),
-        [(vec![fixture.get_term_leader(0)], 4)]
+        [(vec![fixture.get_term_leader(1)], 4)]
     );
 }
 
@@ -247,7 +245,7 @@ fn no_block_waits_over_150_ms_for_its_vote() {
 }
 
 #[test]
-fn votes_and_headers_go_to_the_successor_of_an_unreachable_or_ending_leader_and_to_each_new_one() {
+fn votes_and_headers_go_to_the_successor_of_an_unreachable_leader_and_to_each_new_one() {
     let mut collator = Fixture::new(Process::Collator, 4);
     collator.handle_event(Event::HeaderSubmitted(Box::new(collator.create_header(0))));
     let mut verifier = Fixture::new(Process::Leader(3), 4);
@@ -259,13 +257,11 @@ fn votes_and_headers_go_to_the_successor_of_an_unreachable_or_ending_leader_and_
         fixture.set_unreachable(&[first, second]);
         assert_eq!(fixture.take_tick_messages(), [(vec![third], 1)]);
         fixture.set_unreachable(&[]);
-        fixture.commit_block(TERM_LENGTH - 3, &[]);
-        assert_eq!(fixture.take_tick_messages(), []);
-        fixture.commit_block(TERM_LENGTH - 2, &[]);
+        fixture.commit_block(1, &[]);
         assert_eq!(fixture.take_tick_messages(), [(vec![second], 1)]);
-        fixture.commit_block(3 * TERM_LENGTH, &[]);
+        fixture.commit_block(3, &[]);
         assert_eq!(fixture.take_tick_messages(), [(vec![fourth], 1)]);
-        fixture.commit_block(4 * TERM_LENGTH, &[0]);
+        fixture.commit_block(4, &[0]);
         assert_eq!(fixture.take_tick_messages(), []);
     }
 }
@@ -290,7 +286,7 @@ fn owner_learns_that_its_block_is_final_but_not_that_another_is() {
 #[test]
 fn leader_proposes_once_a_quorum_lists_a_block_of_every_running_shard() {
     let (mut fixture, headers) = start_leader(4, 0);
-    fixture.request_proposal(2);
+    fixture.request_proposal();
     fixture.receive_tick_votes(&[0, 1], &headers);
     assert_eq!(fixture.take_replies(), []);
     fixture.receive_tick_votes(&[2], &headers);
@@ -307,8 +303,8 @@ fn leader_proposes_once_a_quorum_lists_a_block_of_every_running_shard() {
 fn leader_waits_20_ms_or_a_third_of_a_round_trip_for_the_last_quarter_of_the_shards() {
     for (round_trip_ms, expected_ms) in [(0, 20), (210, 70)] {
         let (mut fixture, headers) = start_leader(4, 0);
-        fixture.answer_probes(&[(fixture.get_term_leader(1), Some(round_trip_ms))]);
-        fixture.request_proposal(2);
+        fixture.answer_probes(&[(fixture.get_term_leader(2), Some(round_trip_ms))]);
+        fixture.request_proposal();
         fixture.receive_tick_votes(&[0, 1, 2], &headers[..3]);
         fixture.notarize_own_block(2);
         assert_eq!(fixture.elapsed_ms, TICK_MS + expected_ms);
@@ -336,7 +332,7 @@ fn validator_without_a_vote_for_most_of_a_block_is_late() {
 #[test]
 fn cancelled_request_builds_no_block() {
     let (mut fixture, headers) = start_leader(4, 0);
-    fixture.request_proposal(2);
+    fixture.request_proposal();
     fixture.handle_event(ConsensusEvent::CallCancelled(CALL));
     fixture.receive_tick_votes(&[0, 1, 2], &headers);
     assert_eq!(fixture.take_replies(), []);
@@ -357,7 +353,7 @@ fn invalid_or_replayed_tick_vote_mutes_its_origin_and_spoils_no_batch() {
         );
         fixture.machine.handle_event(fixture.get_now(), event);
     }
-    fixture.request_proposal(2);
+    fixture.request_proposal();
     assert_eq!(
         fixture.take_mutes(),
         [(Channel::Tick, 6), (Channel::Tick, 5)]
@@ -383,11 +379,11 @@ fn tick_messages_of_a_large_set_are_read_once_per_millisecond() {
 #[test]
 fn large_proposal_is_relayed_and_also_sent_without_the_headers_that_each_voter_has() {
     let (mut leader, headers) = start_leader(150, 64);
-    let mut voter = Fixture::start_voting_among(1, 150);
+    let mut voter = Fixture::start_voting_among(2, 150);
     let mut voters = leader.list_validators();
     voters.sort_by_key(|&validator| !voter.members.is_local(validator));
     leader.receive_tick_votes(&voters[..101], &headers);
-    leader.request_proposal(2);
+    leader.request_proposal();
     let proposal = leader.notarize_own_block(2);
     let is_relayed = |action: &Action| matches!(action, Action::Multicast(Channel::Consensus, ..));
     assert_eq!(
@@ -487,7 +483,7 @@ fn only_the_first_proposal_of_the_leader_with_a_possible_height_reaches_the_engi
     let message = ConsensusMessage::Proposal(vote, Arc::new(block.clone()), Vec::new());
     fixture.receive_message(Channel::Consensus, other_peer, &message);
     fixture.receive_proposal(1, &too_high);
-    fixture.receive_proposal(2 * TERM_LENGTH + 1, &block);
+    fixture.receive_proposal(33, &block);
     let expected = fixture.receive_proposal(1, &block);
     fixture.receive_proposal(1, &fixture.create_block(1, &[0]).block.block);
     let delivered = fixture.take_actions(|action| match action {
@@ -503,11 +499,8 @@ fn only_the_first_proposal_of_the_leader_with_a_possible_height_reaches_the_engi
 #[test]
 fn finalize_vote_follows_one_sync_of_block_notarization_and_vote_which_covers_the_next_notarize_vote()
  {
-    let mut fixture = Fixture::start_voting(1);
-    let (block, leader) = (
-        fixture.create_block(1, &[]).block.block.clone(),
-        fixture.get_term_leader(0),
-    );
+    let mut fixture = Fixture::start_voting(2);
+    let block = fixture.create_block(1, &[]).block.block.clone();
     let proposal = fixture.receive_proposal(1, &block);
     fixture.report_certificate(Notarize(proposal));
     fixture.holds_syncs = true;
@@ -530,7 +523,8 @@ fn finalize_vote_follows_one_sync_of_block_notarization_and_vote_which_covers_th
     assert_eq!(log_actions, expected);
     assert_eq!(fixture.take_votes(), []);
     fixture.handle_event(ConsensusEvent::LogSynced(1));
-    let expected = [Finalize(proposal), Notarize(next_proposal)].map(|vote| (vec![leader], vote));
+    let expected = [(0, Finalize(proposal)), (1, Notarize(next_proposal))]
+        .map(|(term, vote)| (vec![fixture.get_term_leader(term)], vote));
     assert_eq!(fixture.take_votes(), expected);
 }
 

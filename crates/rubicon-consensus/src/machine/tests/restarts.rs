@@ -11,7 +11,6 @@ use super::fixture::{CALL, Fixture, HEALTHY_REPORT, Process, create_proposal};
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, JournalRecord, RecoveryQuery},
     message::{ConsensusMessage, PeerReport, PeerRequest, RecoveryQueryResponse},
-    schedule::TERM_LENGTH,
     waiting::WaitReason,
 };
 
@@ -65,7 +64,7 @@ impl Fixture {
         reasons.pop().flatten()
     }
 
-    fn enter_view(&mut self, view: u64) {
+    pub(super) fn enter_view(&mut self, view: u64) {
         let proposal = create_empty_proposal(view - 1);
         self.report_certificate(Notarize(proposal));
         self.handle_event(ConsensusEvent::Certified(proposal));
@@ -78,7 +77,6 @@ fn validator_neither_votes_nor_proposes_before_its_recovery_query() {
     fixture.start_validator(Vec::new(), true);
     fixture.handle_event(ConsensusEvent::ProposalRequested {
         call: CALL,
-        view: 1,
         parent_hash: fixture.get_state().block_hash,
     });
     fixture.advance_to(10_000);
@@ -117,7 +115,7 @@ fn notarize_vote_is_not_logged_but_waits_for_a_sync_of_its_views_entry() {
     let mut fixture = Fixture::start_voting(3);
     fixture.holds_syncs = true;
     fixture.report_certificate(Nullify(1));
-    assert!(!fixture.casts_vote(Notarize(create_empty_proposal(TERM_LENGTH + 1))));
+    assert!(!fixture.casts_vote(Notarize(create_empty_proposal(2))));
     let records = fixture.take_actions(|action| match action {
         Action::Consensus(ConsensusAction::AppendRecord(record)) => Some(record.clone()),
         _ => None,
@@ -217,7 +215,7 @@ fn abstention_ends_after_a_stall_of_1500_ms_or_5_s_if_a_quorum_of_the_others_vot
 }
 
 #[test]
-fn stall_allows_only_nullify_votes_up_to_the_first_view_of_the_next_term() {
+fn stall_allows_only_nullify_votes_through_the_next_view() {
     let mut fixture = restart_validator(false);
     fixture.enter_view(5);
     fixture.complete_query(5, STALLED_REPORT, false);
@@ -226,9 +224,9 @@ fn stall_allows_only_nullify_votes_up_to_the_first_view_of_the_next_term() {
     assert!(!fixture.is_log_marked_complete());
     fixture.report_certificate(Nullify(5));
     assert!(fixture.is_log_marked_complete());
-    assert!(!fixture.casts_vote(Notarize(create_empty_proposal(TERM_LENGTH + 1))));
-    fixture.report_certificate(Nullify(TERM_LENGTH + 1));
-    assert!(fixture.casts_vote(Notarize(create_empty_proposal(2 * TERM_LENGTH + 1))));
+    assert!(!fixture.casts_vote(Notarize(create_empty_proposal(6))));
+    fixture.report_certificate(Nullify(6));
+    assert!(fixture.casts_vote(Notarize(create_empty_proposal(7))));
 }
 
 #[test]
@@ -246,6 +244,36 @@ fn incomplete_log_does_not_nullify_a_view_that_may_be_notarized() {
     fixture.advance_to(10_000);
     assert_eq!(fixture.take_wait_reason(), Some(WaitReason::LostVote));
     assert_eq!(fixture.take_votes(), []);
+}
+
+#[test]
+fn vote_is_no_part_of_a_notarization_only_if_its_sole_collector_has_assembled_none() {
+    // The third peer does not respond. Neither of the others needs to be the expected leader.
+    for (collector_index, assembled_view, expected) in
+        [(0, 4, true), (1, 4, true), (1, 5, false), (2, 4, false)]
+    {
+        let mut fixture = restart_validator(false);
+        fixture.enter_view(5);
+        let peers = fixture.list_peers();
+        let collector = peers[collector_index];
+        let create_report = |peer| PeerReport {
+            notarized_view: if peer == collector { assembled_view } else { 4 },
+            sole_collector: Some((5, collector)),
+            ..STALLED_REPORT
+        };
+        let query = RecoveryQuery {
+            highest_view: 5,
+            votes: Vec::new(),
+            reports: (peers[..2].iter().map(|&peer| (peer, create_report(peer)))).collect(),
+            is_log_complete: false,
+        };
+        fixture.handle_event(ConsensusEvent::RecoveryQueryCompleted(query, Vec::new()));
+        assert_eq!(
+            fixture.has_started_voting(),
+            expected,
+            "peer {collector_index}"
+        );
+    }
 }
 
 #[test]
@@ -288,7 +316,7 @@ fn leader_denies_a_notarization_only_if_no_other_validator_can_have_assembled_it
         let mut failed_peers = peers.clone();
         failed_peers.sort_by_key(|peer| peer % 2 != leader_site);
         fixture.set_unreachable(&failed_peers[..unreachable_count]);
-        fixture.request_proposal(1);
+        fixture.request_proposal();
         fixture.notarize_own_block(1);
         let request = PeerRequest::RecoveryQuery {
             view: 1,

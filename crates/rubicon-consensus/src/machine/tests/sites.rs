@@ -13,7 +13,6 @@ use super::fixture::{Fixture, Process, START_MS, derive_key};
 use crate::{
     machine::{Action, ConsensusEvent, Event},
     message::{Checkpoint, ConsensusMessage, LeaderMessage, Submission},
-    schedule::TERM_LENGTH,
 };
 
 const VALIDATOR_COUNT: u16 = 9;
@@ -76,7 +75,7 @@ fn proposal_names_the_first_unsuspected_upcoming_leader_of_each_other_site() {
     let mut fixture = start_validator(0);
     let [first_site, second_site] = fixture.list_other_sites();
     fixture.set_unreachable(&[second_site[0]]);
-    fixture.request_proposal(1);
+    fixture.request_proposal();
     fixture.notarize_own_block(1);
     let Some((_, ConsensusMessage::Proposal(.., collectors))) =
         fixture.take_messages(Channel::Consensus).pop()
@@ -190,7 +189,7 @@ fn only_a_valid_nullification_makes_a_collator_resend_to_the_new_leader_and_take
     let readiness = Readiness::sign(&epoch_id, &key, 0, ShardId(1), 0, 0, 0);
     fixture.handle_event(Event::ReadinessSubmitted(readiness));
     fixture.actions.clear();
-    let (leader, view) = (fixture.get_term_leader(2), 2 * TERM_LENGTH + 1);
+    let (leader, view) = (fixture.get_term_leader(2), 3);
     fixture.receive_leader_certificate(0, Nullify(view - 1), true);
     assert_eq!(fixture.take_mutes(), [(Channel::Leader, 0)]);
     assert_eq!(fixture.take_tick_messages(), []);
@@ -205,17 +204,17 @@ fn only_a_valid_nullification_makes_a_collator_resend_to_the_new_leader_and_take
 }
 
 #[test]
-fn proposed_height_counts_only_proposals_of_begun_terms_that_extend_the_head() {
+fn proposed_height_counts_only_proposals_of_begun_views_that_extend_the_head() {
     let mut fixture = Fixture::new(Process::Collator, 4);
-    let [leader, next_leader] = [0, 1].map(|term| fixture.get_term_leader(term));
+    let leaders = [0, 1, 2, 3].map(|term| fixture.get_term_leader(term));
     let blocks = fixture.create_blocks(3, START_MS);
-    fixture.receive_leader_proposal(next_leader, 1, &blocks[0]);
-    fixture.receive_leader_proposal(next_leader, TERM_LENGTH + 1, &blocks[0]);
-    fixture.receive_leader_proposal(leader, 2, &blocks[1]);
+    fixture.receive_leader_proposal(leaders[1], 1, &blocks[0]);
+    fixture.receive_leader_proposal(leaders[3], 4, &blocks[0]);
+    fixture.receive_leader_proposal(leaders[1], 2, &blocks[1]);
     assert_eq!(fixture.take_proposed_heights(), [0; 0]);
-    fixture.receive_leader_proposal(leader, 1, &blocks[0]);
+    fixture.receive_leader_proposal(leaders[0], 1, &blocks[0]);
     assert_eq!(fixture.take_proposed_heights(), [2]);
-    fixture.receive_leader_proposal(leader, 3, &fixture.create_blocks(3, START_MS + 1)[2]);
+    fixture.receive_leader_proposal(leaders[2], 3, &fixture.create_blocks(3, START_MS + 1)[2]);
     assert_eq!(fixture.take_proposed_heights(), [0; 0]);
 }
 

@@ -18,7 +18,7 @@ const MAX_STALL_ALLOWANCE_MS: u64 = 3_000;
 pub(super) struct DiskAllowance {
     /// When the first nullify vote of the current view was due.
     pub timed_out_at_ms: Option<MonotonicMs>,
-    /// The time from that vote to the nullification, in the last terms since a finalization.
+    /// The time from that vote to the end of the view, in the last views since a finalization.
     /// Several are kept, because an outage makes one of them long.
     vote_delays_ms: [u64; 3],
     peer_allowance_ms: u64,
@@ -28,7 +28,7 @@ pub(super) struct DiskAllowance {
 
 impl DiskAllowance {
     /// Covers the delays of a quorum's nullify votes, and the local syncs, which show without any failed
-    /// term that all disks are slow.
+    /// view that all disks are slow.
     pub fn get_allowance_ms(&self) -> u64 {
         let allowances_ms = (self.syncs_ms).map(|time_ms| match time_ms {
             MIN_SLOW_SYNC_MS.. => SYNC_FACTOR * time_ms,
@@ -59,7 +59,7 @@ impl DiskAllowance {
         self.vote_delays_ms.fill(0);
     }
 
-    pub fn handle_nullification(&mut self, now_ms: MonotonicMs) {
+    pub fn handle_failed_view(&mut self, now_ms: MonotonicMs) {
         self.vote_delays_ms.rotate_right(1);
         self.vote_delays_ms[0] = self.timed_out_at_ms.map_or(0, |time_ms| now_ms - time_ms);
         if let Some(delay_ms @ MIN_VOTE_DELAY_MS..) = self.vote_delays_ms.into_iter().min() {

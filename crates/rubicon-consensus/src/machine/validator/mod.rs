@@ -13,7 +13,7 @@
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
 //! | `voting` | Which votes are signed, logged and routed |
 //! | `outbox` | When and how a vote or certificate is sent |
-//! | `pacemaker`, `disk_allowance`, `resignation`, `prober` | When a leader is abandoned |
+//! | `pacemaker`, `disk_allowance`, `prober` | When a leader is abandoned |
 
 mod disk_allowance;
 mod forwarder;
@@ -23,7 +23,6 @@ mod pacemaker;
 mod prober;
 mod proposals;
 mod proposer;
-mod resignation;
 mod shard_certificates;
 mod statement_intake;
 mod tick_intake;
@@ -153,15 +152,8 @@ impl Validator {
     pub fn handle_event(&mut self, context: &mut Context, event: ConsensusEvent) {
         let voting = &mut self.voting;
         match event {
-            ConsensusEvent::ProposalRequested {
-                call,
-                view,
-                parent_hash,
-            } => {
-                (self.calls).insert(
-                    call,
-                    Call::Proposal(Proposer::new(context, view, parent_hash)),
-                );
+            ConsensusEvent::ProposalRequested { call, parent_hash } => {
+                (self.calls).insert(call, Call::Proposal(Proposer::new(context, parent_hash)));
             }
             ConsensusEvent::VerificationRequested {
                 call,
@@ -290,7 +282,9 @@ impl Validator {
             let reply = match call {
                 Call::Proposal(_) if !voting.is_voting() => None,
                 Call::Proposal(proposer) => {
-                    (proposer.poll_block(context, &mut voting.proposals, &intake.mempool))
+                    let allowance_ms = voting.get_disk_allowance_ms();
+                    let proposals = &mut voting.proposals;
+                    (proposer.poll_block(context, proposals, &intake.mempool, allowance_ms))
                         .map(Reply::Proposal)
                 }
                 Call::Verification(verification) => {

@@ -6,29 +6,25 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_master::{MasterBlock, TIMING};
+use rubicon_master::{MasterBlock, TIMING, VoteSubject};
 use rubicon_types::MonotonicMs;
 
 use super::disk_allowance::DiskAllowance;
-use crate::{
-    machine::round_trip::RoundTripEstimator,
-    schedule::{TERM_LENGTH, compute_term_start},
-};
+use crate::machine::round_trip::RoundTripEstimator;
 
 const PROPOSAL_ROUND_TRIPS: u64 = 2;
-const FINALIZATION_ROUND_TRIPS: u64 = 4;
-/// Suspicion is ignored after this many terms without a finalization, in case it is wrong.
-const MAX_SKIPPED_TERMS: u64 = 16;
+const NOTARIZATION_ROUND_TRIPS: u64 = 2;
+/// Suspicion is ignored after this many views without a finalization, in case it is wrong.
+const MAX_SKIPPED_VIEWS: u64 = 16;
 
-/// A failed term adds more to the failure score than a whole good one removes. The score thus grows
-/// only while over 40% of the terms fail, which Byzantine leaders cannot cause.
-const FAILURE_SCORE: u64 = 3 * TERM_LENGTH;
+/// A failed view adds 1 to the failure score, and a finalization removes this much. The score thus grows
+/// only while over two thirds of the views fail. Byzantine validators lead at most half of them.
 const FINALIZATION_SCORE: u64 = 2;
 /// The score that adds the margins once more.
-const SCORE_PER_FACTOR: u64 = 4 * FAILURE_SCORE;
+const SCORE_PER_FACTOR: u64 = 4;
 const MAX_MARGIN_FACTOR: u64 = 4;
 /// While blocks become final, the margins at most double, even if every leader fails in turn.
-const MAX_RUNNING_SCORE: u64 = 2 * SCORE_PER_FACTOR - FAILURE_SCORE - 1;
+const MAX_RUNNING_SCORE: u64 = 2 * SCORE_PER_FACTOR - 2;
 
 const RETRY_ROUND_TRIPS: u64 = 2;
 /// The first attempt, counted from 0, at which a nullify vote goes to every validator.
@@ -79,8 +75,7 @@ pub(super) struct Pacemaker {
     view: u64,
     finalized_view: u64,
     finalized_at_ms: MonotonicMs,
-    /// The last finalization, nullification or start of voting.
-    progress_at_ms: MonotonicMs,
+    /// When the view was entered, or this validator began to vote in it.
     entered_at_ms: MonotonicMs,
     /// The proposal of each unfinalized view.
     proposals: BTreeMap<u64, ProposalTimes>,
@@ -88,8 +83,6 @@ pub(super) struct Pacemaker {
     parent: ProposalTimes,
     /// The view that is abandoned without waiting.
     abandoned_view: u64,
-    /// The terms nullified since the last finalization.
-    nullified_term_count: u64,
     failure_score: u64,
     attempt_count: u64,
     retry_at_ms: MonotonicMs,
@@ -102,12 +95,10 @@ impl Pacemaker {
             view: 1,
             finalized_view: 0,
             finalized_at_ms: now_ms,
-            progress_at_ms: now_ms,
             entered_at_ms: now_ms,
             proposals: BTreeMap::new(),
             parent: ProposalTimes::new(now_ms),
             abandoned_view: 0,
-            nullified_term_count: 0,
             failure_score: 0,
             attempt_count: 0,
             retry_at_ms: MonotonicMs::ZERO,
@@ -119,7 +110,7 @@ impl Pacemaker {
         self.view
     }
 
-    /// Call it after the log's nullifications, which do not show whether their terms were slow.
+    /// Call it after the log's nullifications, which do not show whether their views were slow.
     pub fn reset_failure_score(&mut self) {
         self.failure_score = 0;
     }
@@ -128,40 +119,38 @@ impl Pacemaker {
         now_ms - self.finalized_at_ms
     }
 
-    /// Enters the view after a notarized or finalized one.
-    pub fn enter_next_view(&mut self, parent_view: u64, now_ms: MonotonicMs) {
-        self.parent =
-            (self.proposals.get(&parent_view).copied()).unwrap_or(ProposalTimes::new(now_ms));
-        self.enter_view(parent_view + 1, now_ms);
-    }
-
-    /// Enters `view` with a nullification.
-    pub fn enter_next_term(&mut self, view: u64, was_leader_suspected: bool, now_ms: MonotonicMs) {
-        self.progress_at_ms = now_ms;
-        self.disk.handle_nullification(now_ms);
-        self.nullified_term_count += 1;
-        if !was_leader_suspected {
-            let max_score = MAX_MARGIN_FACTOR * SCORE_PER_FACTOR - 1;
-            self.failure_score = (self.failure_score + FAILURE_SCORE).min(max_score);
+    /// Enters the view after that of `subject`, which has a certificate.
+    pub fn enter_view(
+        &mut self,
+        subject: &VoteSubject,
+        was_leader_suspected: bool,
+        now_ms: MonotonicMs,
+    ) {
+        let is_nullified = matches!(subject, VoteSubject::Nullify(_));
+        if !is_nullified {
+            let times = self.proposals.get(&subject.view()).copied();
+            self.parent = times.unwrap_or(ProposalTimes::new(now_ms));
         }
-        self.enter_view(view, now_ms);
-    }
-
-    fn enter_view(&mut self, view: u64, now_ms: MonotonicMs) {
-        (self.view, self.attempt_count, self.retry_at_ms) = (view, 0, MonotonicMs::ZERO);
-        (self.entered_at_ms, self.disk.timed_out_at_ms) = (now_ms, None);
+        // A notarization that follows a timeout shows as well that the margins are too short.
+        if is_nullified || self.attempt_count > 0 {
+            self.disk.handle_failed_view(now_ms);
+            let score = self.failure_score + u64::from(!was_leader_suspected);
+            self.failure_score = score.min(MAX_MARGIN_FACTOR * SCORE_PER_FACTOR - 1);
+        }
+        (self.view, self.entered_at_ms) = (subject.view() + 1, now_ms);
+        (self.attempt_count, self.retry_at_ms) = (0, MonotonicMs::ZERO);
+        self.disk.timed_out_at_ms = None;
     }
 
     /// Gives the leader the longest gap between blocks, because this validator has just begun to vote.
     pub fn restart_timeout(&mut self, now_ms: MonotonicMs) {
-        (self.progress_at_ms, self.parent) = (now_ms, ProposalTimes::new(now_ms));
+        (self.entered_at_ms, self.parent) = (now_ms, ProposalTimes::new(now_ms));
     }
 
     pub fn handle_finalization(&mut self, view: u64, now_ms: MonotonicMs) {
         let proposal = self.proposals.get(&view);
         (self.disk).handle_finalization(proposal.map_or(0, |times| now_ms - times.arrived_at_ms));
-        (self.finalized_view, self.nullified_term_count) = (view, 0);
-        (self.finalized_at_ms, self.progress_at_ms) = (now_ms, now_ms);
+        (self.finalized_view, self.finalized_at_ms) = (view, now_ms);
         self.failure_score =
             (self.failure_score.saturating_sub(FINALIZATION_SCORE)).min(MAX_RUNNING_SCORE);
         self.proposals = self.proposals.split_off(&(view + 1));
@@ -204,7 +193,13 @@ impl Pacemaker {
             .filter(|&(tick_ms, at_ms)| tick_ms > parent.tick_ms && at_ms > parent.arrived_at_ms)
             .map_or(MonotonicMs::MAX, |(_, voted_at_ms)| voted_at_ms);
         (voted_at_ms.min(parent.arrived_at_ms + TIMING.max_block_gap_ms))
-            .max(self.progress_at_ms.max(self.entered_at_ms))
+            .max(self.get_earliest_start_ms())
+    }
+
+    /// No timeout starts before the view, or before the parent's finalization, which shows that a quorum
+    /// has ended the sync that its next votes wait for.
+    fn get_earliest_start_ms(&self) -> MonotonicMs {
+        self.entered_at_ms.max(self.finalized_at_ms)
     }
 
     /// When the next nullify vote for the current view is due.
@@ -212,20 +207,16 @@ impl Pacemaker {
         if self.abandoned_view == self.view || self.attempt_count > 0 {
             return self.retry_at_ms;
         }
-        let oldest_proposal = self
-            .proposals
-            .range(compute_term_start(self.view)..=self.view)
-            .next();
         let is_suspected =
-            conditions.is_leader_suspected && self.nullified_term_count < MAX_SKIPPED_TERMS;
-        let (start_ms, margin_ms, round_trip_count) = match oldest_proposal {
-            Some((_, times)) => (
-                times.started_at_ms.max(self.progress_at_ms),
-                TIMING.proposal_margin_ms + TIMING.finalization_margin_ms,
-                PROPOSAL_ROUND_TRIPS + FINALIZATION_ROUND_TRIPS,
+            conditions.is_leader_suspected && self.view - self.finalized_view <= MAX_SKIPPED_VIEWS;
+        let (start_ms, margin_ms, round_trip_count) = match self.proposals.get(&self.view) {
+            Some(times) => (
+                times.started_at_ms.max(self.get_earliest_start_ms()),
+                TIMING.proposal_margin_ms + TIMING.notarization_margin_ms,
+                PROPOSAL_ROUND_TRIPS + NOTARIZATION_ROUND_TRIPS,
             ),
             // No slower network makes a failed leader propose.
-            None if is_suspected => return self.progress_at_ms + TIMING.suspect_timeout_ms,
+            None if is_suspected => return self.entered_at_ms + TIMING.suspect_timeout_ms,
             None => (
                 self.get_due_time_ms(conditions),
                 TIMING.proposal_margin_ms,

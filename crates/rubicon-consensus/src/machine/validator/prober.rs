@@ -1,4 +1,4 @@
-//! Probes of the next leaders. They identify the failed ones before their terms begin, open the
+//! Probes of the next leaders. They identify the failed ones before their views begin, open the
 //! connections to the others, and measure the delay that network and CPU load add to a round trip.
 
 use std::collections::BTreeSet;
@@ -24,6 +24,8 @@ pub(super) struct Prober {
     /// The validators that have voted since the last round of probes began. Their results are outdated.
     recent_voters: BTreeSet<u16>,
     is_probing: bool,
+    /// The rounds that have begun since this validator votes. During the first, the others may still be starting.
+    voting_round_count: u64,
     probe_at_ms: MonotonicMs,
     /// The timeout of the last round of probes, and whether a peer that a quorum needs reached it.
     timeout_ms: u64,
@@ -57,13 +59,14 @@ impl Prober {
         if timeout_count > 1 && timeout_count == results.len() {
             return;
         }
-        // Only its own messages change the suspicion of the current leader.
-        let current_leader = context.get_leader();
-        let failed_leaders = (results.iter())
-            .filter(|result| result.is_voting != Some(true) && result.leader != current_leader)
+        context.suspects = (results.iter())
+            .filter(|result| match self.voting_round_count > 1 {
+                true => result.is_voting != Some(true),
+                false => has_timed_out(result),
+            })
             .map(|result| result.leader)
-            .filter(|leader| !self.recent_voters.contains(leader));
-        context.suspects = (failed_leaders.chain(context.suspects.take(&current_leader))).collect();
+            .filter(|leader| !self.recent_voters.contains(leader))
+            .collect();
 
         if let Some(sample_ms) =
             find_quorum_round_trip_ms(results, !context.round_trip.has_sample())
@@ -74,13 +77,14 @@ impl Prober {
         metrics::gauge!("rubicon_master_timeout_slack_seconds").set(allowance_s);
     }
 
-    pub fn make_decisions(&mut self, context: &mut Context) {
+    pub fn make_decisions(&mut self, context: &mut Context, is_voting: bool) {
         if !self.is_probing && context.poll_deadline(self.probe_at_ms) {
             self.is_probing = true;
+            self.voting_round_count += u64::from(is_voting);
             self.recent_voters.clear();
             self.probe_at_ms = context.now.monotonic_ms + TIMING.probe_interval_ms;
             let members = &context.members;
-            let leaders = (members.schedule.list_next_leaders(context.get_view()))
+            let leaders = (members.schedule.list_next_leaders(context.get_view() - 1))
                 .filter(|&leader| !members.is_local(leader))
                 .take(PROBED_LEADER_COUNT)
                 .collect();

@@ -19,11 +19,10 @@ use crate::{
         final_chain::FinalChain,
     },
     message::Checkpoint,
-    schedule::compute_next_term_start,
 };
 
-/// The limit on the encoded size of all unverified proposals. It covers the current view, the two
-/// adjacent views, and the first view of the next term.
+/// The limit on the encoded size of all unverified proposals. It covers the current view, and the three
+/// that are nearest to it.
 const MAX_UNVERIFIED_BYTES: usize = 4 * MAX_CONTROL_MESSAGE_BYTES;
 
 #[derive(Default)]
@@ -71,12 +70,9 @@ impl Proposals {
         let size_bytes = borsh::object_length(&block).unwrap_or(MAX_CONTROL_MESSAGE_BYTES);
         self.insert(hash, block, None);
         self.unverified.insert(hash, (view, size_bytes));
-        let next_term_view = compute_next_term_start(current_view);
         let mut proposals = Vec::from_iter(std::mem::take(&mut self.unverified));
         proposals.retain(|(hash, _)| self.entries.contains_key(hash));
-        proposals.sort_by_key(|(_, (view, _))| {
-            (view.abs_diff(current_view)).min(1 + view.abs_diff(next_term_view))
-        });
+        proposals.sort_by_key(|(_, (view, _))| view.abs_diff(current_view));
         let mut total_bytes = 0;
         for (hash, (view, size_bytes)) in proposals {
             if total_bytes + size_bytes <= MAX_UNVERIFIED_BYTES {

@@ -6,10 +6,9 @@ use rubicon_master::{MasterState, Mempool, TIMING};
 use rubicon_types::{Hash, MonotonicMs};
 
 use super::proposals::Proposals;
-use crate::{machine::context::Context, schedule::compute_term_start};
+use crate::machine::context::Context;
 
 pub(super) struct Proposer {
-    view: u64,
     parent_hash: Hash,
     parent: Option<Arc<MasterState>>,
     requested_at_ms: MonotonicMs,
@@ -18,9 +17,8 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(context: &Context, view: u64, parent_hash: Hash) -> Self {
+    pub fn new(context: &Context, parent_hash: Hash) -> Self {
         Self {
-            view,
             parent_hash,
             parent: None,
             requested_at_ms: context.now.monotonic_ms,
@@ -34,6 +32,7 @@ impl Proposer {
         context: &mut Context,
         proposals: &mut Proposals,
         mempool: &Mempool,
+        disk_allowance_ms: u64,
     ) -> Option<Hash> {
         if self.parent.is_none() && context.is_clock_set {
             self.parent = proposals.poll_state(context, self.parent_hash);
@@ -42,28 +41,21 @@ impl Proposer {
         // A quorum has found the parent at most `max_time_lead_ms` ahead. Beyond that, this clock is wrong.
         let min_time_ms = parent.time_ms.saturating_sub(TIMING.max_time_lead_ms);
         self.parent_time_ms = (self.parent_time_ms.min(now_ms)).clamp(min_time_ms, parent.time_ms);
-        let is_first_view = self.view == compute_term_start(self.view);
-        let finality_timeout_ms =
-            TIMING.parent_finality_timeout_ms + context.round_trip.get_allowance_ms(1);
-        let is_parent_overdue = is_first_view
-            && parent.height > context.get_height()
-            && context.poll_deadline(self.requested_at_ms + finality_timeout_ms);
         let has_ended_epoch = parent.config.epoch > context.members.epoch.number();
-        let due_ms = match has_ended_epoch {
-            true if is_first_view => now_ms,
-            true => self.parent_time_ms + TIMING.reproposal_delay_ms,
-            false => mempool.get_proposal_time_ms(
-                parent,
-                self.parent_time_ms,
-                context.round_trip.get_allowance_ms(1),
-                now_ms,
-            ),
-        };
+        // An empty block gets no early child, or slow finalizations would cause an endless series of them.
+        let is_parent_awaited = has_ended_epoch
+            || (parent.shards.iter()).any(|entry| entry.finalized_at > context.get_height());
+        let round_trip_ms = context.round_trip.get_allowance_ms(1);
+        let timeout_ms = TIMING.parent_finality_timeout_ms + round_trip_ms.max(disk_allowance_ms);
+        let is_parent_overdue =
+            is_parent_awaited && context.poll_deadline(self.requested_at_ms + timeout_ms);
+        if has_ended_epoch {
+            return is_parent_overdue.then_some(self.parent_hash);
+        }
+        let due_ms =
+            mempool.get_proposal_time_ms(parent, self.parent_time_ms, round_trip_ms, now_ms);
         if !is_parent_overdue && !context.poll_chain_time(due_ms) {
             return None;
-        }
-        if has_ended_epoch {
-            return Some(self.parent_hash);
         }
         let (block, state) = mempool.build_block(&context.members.epoch.config, parent, now_ms);
         let hash = state.block_hash;

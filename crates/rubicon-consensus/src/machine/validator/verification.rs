@@ -12,7 +12,7 @@ use crate::machine::{
     event::{CallId, ConsensusEvent},
 };
 
-/// These times grow by this many round trips, because refusing a proposal costs its term.
+/// These times grow by this many round trips, because refusing a proposal costs its view.
 const REFUSAL_ROUND_TRIPS: u64 = 8;
 
 pub(super) struct Verification {
@@ -152,8 +152,7 @@ impl Transition {
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
             ));
         }
-        let timeout_ms =
-            TIMING.inclusion_timeout_ms + context.round_trip.get_allowance_ms(REFUSAL_ROUND_TRIPS);
+        let timeout_ms = TIMING.inclusion_timeout_ms + max_lag_ms - TIMING.max_time_lag_ms;
         let omitted_shards = intake.list_omitted_shards(context, view, &parent, &block, timeout_ms);
         let is_forwarded =
             |&shard: &ShardId| intake.forwarder.has_forwarded(context, shard, timeout_ms);

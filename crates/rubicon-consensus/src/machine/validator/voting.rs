@@ -7,14 +7,13 @@ use std::{
 
 use rubicon_master::{Finality, MasterBlock, Proposal, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
-use rubicon_types::{Hash, SecretKey};
+use rubicon_types::SecretKey;
 
 use super::{
     outbox::{Audience, Outbox, Route, send_certificate},
     pacemaker::{Conditions, Pacemaker, Routing},
     prober::Prober,
     proposals::Proposals,
-    resignation::Resignation,
 };
 use crate::{
     machine::{
@@ -40,7 +39,6 @@ pub(super) struct Voting {
     pub outbox: Outbox,
     pub prober: Prober,
     pacemaker: Pacemaker,
-    resignation: Resignation,
     /// The highest finalization.
     finalization: Option<Arc<QuorumCertificate>>,
     /// The certificate with which the current view was entered.
@@ -54,9 +52,9 @@ pub(super) struct Voting {
     deferred_votes: BTreeSet<VoteSubject>,
     /// The (view, is nullify) pairs for which voters expect this validator to multicast certificates.
     collected_views: BTreeSet<(u64, bool)>,
-    /// The site collectors that the proposal of each unfinalized view names. Only they and the leader
-    /// get notarize votes, so a leader that names none knows whether its view has a notarization.
-    site_collectors: BTreeMap<u64, Vec<u16>>,
+    /// The recipients of this run's notarize and finalize votes in each unfinalized view: the proposer,
+    /// and the site collectors that it names. An entry never changes, so a recovery query can rely on it.
+    collectors: BTreeMap<u64, Vec<u16>>,
     /// Each peer's latest votes, for its next recovery query.
     peer_votes: BTreeMap<u16, VecDeque<Vote>>,
     /// The finalized view that the head must reach for the chain to be synced.
@@ -81,13 +79,14 @@ fn deliver_certificate(context: &mut Context, certificate: &QuorumCertificate) {
     ));
 }
 
-/// The site collectors of this leader's proposal. There are none while no quorum is reachable, because
+/// This leader and its site collectors. There are none of those while no quorum is reachable, because
 /// a validator that returns without its disk may then need the leader's denial of a notarization.
-fn name_site_collectors(context: &Context, view: u64) -> Vec<u16> {
-    match context.count_reachable() < context.members.verifier.quorum() {
-        true => Vec::new(),
-        false => list_site_collectors(context, view),
+fn name_collectors(context: &Context, view: u64) -> Vec<u16> {
+    let mut collectors = vec![context.members.get_local_validator()];
+    if context.count_reachable() >= context.members.verifier.quorum() {
+        collectors.extend(list_site_collectors(context, view));
     }
+    collectors
 }
 
 fn has_nullified(peer_votes: &BTreeMap<u16, VecDeque<Vote>>, peer: u16, view: u64) -> bool {
@@ -104,7 +103,6 @@ impl Voting {
             outbox: Outbox::default(),
             prober: Prober::default(),
             pacemaker: Pacemaker::new(context.now.monotonic_ms),
-            resignation: Resignation::default(),
             finalization: None,
             entry_certificate: None,
             notarizations: BTreeMap::new(),
@@ -112,7 +110,7 @@ impl Voting {
             synced_view: 0,
             deferred_votes: BTreeSet::new(),
             collected_views: BTreeSet::new(),
-            site_collectors: BTreeMap::new(),
+            collectors: BTreeMap::new(),
             peer_votes: BTreeMap::new(),
             sync_target_view: None,
             queried_view: 0,
@@ -188,8 +186,8 @@ impl Voting {
         let is_nullify = matches!(subject, VoteSubject::Nullify(_));
         if self.collected_views.contains(&(view, is_nullify)) {
             send_certificate(context, &certificate, Audience::All);
-        } else if (self.list_collectors(context, view).into_iter())
-            .any(|collector| context.members.is_local(collector) && !is_nullify)
+        } else if (self.collectors.get(&view).into_iter().flatten())
+            .any(|&collector| context.members.is_local(collector) && !is_nullify)
         {
             send_certificate(context, &certificate, Audience::Site);
         }
@@ -239,61 +237,32 @@ impl Voting {
         }
         let entered_view = compute_entered_view(&subject);
         if entered_view > self.pacemaker.view() {
+            let leader = context.members.schedule.get_leader(subject.view());
+            (self.pacemaker).enter_view(&subject, context.is_suspected(leader), now_ms);
             if let VoteSubject::Nullify(view) = subject {
-                let [leader, next_leader] =
-                    [view, entered_view].map(|view| context.members.schedule.get_leader(view));
-                tracing::info!(view, leader, next_leader, "master term nullified");
+                let next_leader = context.members.schedule.get_leader(entered_view);
+                tracing::info!(view, leader, next_leader, "master view nullified");
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
-                self.resignation.handle_nullification(now_ms);
-                let was_leader_suspected = context.is_suspected(leader);
-                (self.pacemaker).enter_next_term(entered_view, was_leader_suspected, now_ms);
                 // This sync then overlaps the one that the new leader's proposal waits for.
                 if self.has_started_voting {
                     self.outbox.start_sync(context);
                     self.synced_view = entered_view;
                 }
-            } else {
-                self.pacemaker.enter_next_view(subject.view(), now_ms);
             }
             context.entered_view = entered_view;
             self.entry_certificate = Some(certificate.clone());
         }
-        if let VoteSubject::Finalize(Proposal {
-            view, block_hash, ..
-        }) = subject
+        if let VoteSubject::Finalize(Proposal { view, .. }) = subject
             && view > self.guard.finalized_view()
         {
-            self.resign_if_slow(context, view, block_hash);
             self.finalization = Some(Arc::new(certificate));
             self.guard.handle_finalization(view);
             self.pacemaker.handle_finalization(view, now_ms);
             self.notarizations = self.notarizations.split_off(&(view + 1));
             self.notarized_views = self.notarized_views.split_off(&(view + 1));
             self.collected_views = self.collected_views.split_off(&(view + 1, false));
-            self.site_collectors = self.site_collectors.split_off(&(view + 1));
+            self.collectors = self.collectors.split_off(&(view + 1));
             self.retry_deferred_votes(context);
-        }
-    }
-
-    /// Times the final block of `view` if it has most shards, and ends the own term if it was slow.
-    fn resign_if_slow(&mut self, context: &Context, view: u64, block_hash: Hash) {
-        let (members, current_view) = (&context.members, self.pacemaker.view());
-        let block = (self.proposals.get_block(&block_hash))
-            .filter(|block| 2 * block.headers.len() > members.epoch.config.shards.len());
-        let ticks_ms = block
-            .iter()
-            .flat_map(|block| &block.headers)
-            .map(|entry| entry.header.chain_time_ms);
-        let Some(tick_ms) = ticks_ms.max() else {
-            return;
-        };
-        let latency_ms = context.now.chain_ms.saturating_sub(tick_ms);
-        if (self.resignation).record_latency(latency_ms, context.now.monotonic_ms)
-            && members.leads_view(view)
-            && members.leads_view(current_view)
-        {
-            tracing::info!(view, latency_ms, "resigning as a slow leader");
-            self.pacemaker.abandon_view(current_view);
         }
     }
 
@@ -319,27 +288,22 @@ impl Voting {
         match (self.guard.check_vote(subject), subject) {
             (Verdict::Allowed, VoteSubject::Notarize(proposal)) if is_proposal => {
                 if let Some(block) = self.proposals.get_block(&proposal.block_hash) {
-                    let collectors = (self.site_collectors.entry(view))
-                        .or_insert_with(|| name_site_collectors(context, view));
-                    let route = Route::Proposal(block, collectors.clone());
+                    let collectors = (self.collectors.entry(view))
+                        .or_insert_with(|| name_collectors(context, view));
+                    let route = Route::Proposal(block, collectors[1..].to_vec());
                     self.send_vote(context, subject, route);
                 }
             }
             (Verdict::Allowed, _) => {
-                let collectors = self.list_collectors(context, view);
-                self.send_vote(context, subject, Route::Collectors(collectors));
+                let collectors = (self.collectors.entry(view))
+                    .or_insert_with(|| vec![context.members.schedule.get_leader(view)]);
+                let route = Route::Collectors(collectors.clone());
+                self.send_vote(context, subject, route);
             }
             (Verdict::Deferred, _) => drop(self.deferred_votes.insert(subject)),
             (Verdict::Refused, _) if is_proposal => self.pacemaker.abandon_view(view),
             (Verdict::Refused, _) => {}
         }
-    }
-
-    /// The recipients of the notarize and finalize votes of `view`.
-    fn list_collectors(&self, context: &Context, view: u64) -> Vec<u16> {
-        let mut collectors = vec![context.members.schedule.get_leader(view)];
-        collectors.extend(self.site_collectors.get(&view).into_iter().flatten());
-        collectors
     }
 
     /// Signs and sends a vote that the guard has allowed.
@@ -361,7 +325,7 @@ impl Voting {
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
-        self.prober.make_decisions(context);
+        self.prober.make_decisions(context, self.guard.is_voting());
         if self.guard.is_voting() {
             self.nullify_if_due(context);
         }
@@ -454,8 +418,8 @@ impl Voting {
             && (self.pacemaker).handle_proposal(view, &block, conditions, context.now.monotonic_ms)
         {
             context.record_block_step("proposal_received", &block);
-            let collectors = select_site_collectors(context, view, collectors.into_iter());
-            self.site_collectors.entry(view).or_insert(collectors);
+            let named = select_site_collectors(context, view, collectors.into_iter());
+            (self.collectors.entry(view)).or_insert([vec![peer], named].concat());
             (self.proposals).insert_unverified(proposal, block, self.pacemaker.view());
             self.handle_vote(context, peer, vote, context.members.is_local(peer));
         }
@@ -536,10 +500,14 @@ impl Voting {
         for &vote in &query.votes {
             append_record(context, JournalRecord::Vote(vote));
         }
-        let schedule = &context.members.schedule;
+        let validator_count = context.members.validator_nodes.len();
         let is_nullifier = |peer, view| has_nullified(&self.peer_votes, peer, view);
-        let outcome =
-            query.update_guard(&mut self.guard, self.initial_status, schedule, is_nullifier);
+        let outcome = query.update_guard(
+            &mut self.guard,
+            self.initial_status,
+            validator_count,
+            is_nullifier,
+        );
         for certificate in certificates {
             self.adopt_certificate(context, certificate);
         }
@@ -550,7 +518,7 @@ impl Voting {
             tracing::info!(query.highest_view, is_voting, "validators queried");
         }
         // After a stall, the nullify vote is already due.
-        if !query.is_stalled(context.members.validator_nodes.len()) {
+        if !query.is_stalled(validator_count) {
             self.pacemaker.restart_timeout(context.now.monotonic_ms);
         }
         context.push_action(ConsensusAction::SetWaitReason(match outcome {
@@ -570,11 +538,13 @@ impl Voting {
         view: u64,
         finalized_view: u64,
     ) -> RecoveryQueryResponse {
-        let is_only_collector = |view| {
-            context.members.leads_view(view)
-                && (self.site_collectors.get(&view)).is_some_and(Vec::is_empty)
+        let current_view = self.pacemaker.view();
+        let sole_collector = match self.collectors.get(&current_view).map(Vec::as_slice) {
+            Some(&[collector]) => Some((current_view, collector)),
+            _ => None,
         };
-        let voted_view = self.guard.find_last_notarized_view(is_only_collector);
+        let voted_view =
+            (self.guard).find_last_notarized_view(sole_collector.map(|(view, _)| view));
         let certified_views = self.notarizations.keys().copied();
         RecoveryQueryResponse {
             certificates: self.list_certificates_above(view, finalized_view),
@@ -582,8 +552,8 @@ impl Voting {
             report: PeerReport {
                 is_log_complete: context.is_log_complete,
                 is_voting: self.guard.is_voting(),
-                notarized_view: certified_views
-                    .fold(voted_view.max(self.pacemaker.view() - 1), u64::max),
+                notarized_view: certified_views.fold(voted_view.max(current_view - 1), u64::max),
+                sole_collector,
                 stalled_ms: self.pacemaker.get_stalled_ms(now.monotonic_ms),
             },
         }

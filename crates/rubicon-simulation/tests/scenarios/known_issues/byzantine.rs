@@ -1,15 +1,13 @@
 //! Hostile members and clients.
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, run_scenario};
-use rubicon_types::{ShardId, TICK_MS};
+use rubicon_types::ShardId;
 
 use super::poll_until;
 use crate::{
     SOURCE, create_tiny_parameters,
     downloads::{Providers, pay_during_download},
-    get_header,
     mock_collator::MockCollator,
     wait_for_answer,
 };
@@ -53,32 +51,6 @@ fn verifiers_refuse_a_block_that_starves_its_credits() {
             votes.len()
         );
         mock.stop();
-    });
-}
-
-/// known-22: validators require a block only a tick after they have forwarded its certificate.
-#[test]
-#[should_panic(expected = "a leader that omits a shard in every other tick keeps delaying it")]
-fn leader_that_omits_a_shard_is_replaced() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        let (leader, runtime) = (cluster.find_leader().unwrap(), cluster.runtime.clone());
-        let owner = cluster.get_owner(SOURCE);
-        let is_late =
-            || cluster.runtime.now_ms() > get_header(cluster, SOURCE).chain_time_ms + 2 * TICK_MS;
-        assert!(!poll_until(cluster, 2_000, is_late).await);
-        cluster.set_filter(move |delivery| {
-            let is_ignored = delivery.recipient == leader
-                && (runtime.now_ms() / TICK_MS).is_multiple_of(2)
-                && (delivery.channel == Channel::Submission
-                    || (delivery.origin, delivery.channel) == (owner, Channel::Tick));
-            (!is_ignored).then_some(delivery.payload)
-        });
-        cluster.sleep_ms(5_000).await;
-        assert!(
-            !poll_until(cluster, 3_000, is_late).await,
-            "a leader that omits a shard in every other tick keeps delaying it by a tick"
-        );
     });
 }
 

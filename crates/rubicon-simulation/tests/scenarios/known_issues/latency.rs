@@ -101,9 +101,9 @@ fn lost_response_of_a_large_snapshot_costs_under_five_seconds() {
     });
 }
 
-/// storage-5: the leader keeps the votes for only the last four attempts of a shard.
+/// storage-5: the leader keeps the votes for only the last four attempts of a shard. With rotation, each
+/// leader receives few enough of them.
 #[test]
-#[should_panic(expected = "with syncs of 8 s in its committee, the shard has stopped")]
 fn shard_advances_with_syncs_of_eight_seconds_in_its_committee() {
     let parameters = ChainParameters {
         validator_count: 7,
@@ -116,10 +116,12 @@ fn shard_advances_with_syncs_of_eight_seconds_in_its_committee() {
         let set_sync_delay = |delay| cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
         set_sync_delay(std::time::Duration::from_secs(8));
         cluster.sleep_ms(10_000).await;
-        assert!(
-            shard_resumes_within(cluster, 60_000).await,
-            "with syncs of 8 s in its committee, the shard has stopped"
-        );
+        for _ in 0..4 {
+            assert!(
+                shard_resumes_within(cluster, 60_000).await,
+                "with syncs of 8 s in its committee, the shard has stopped"
+            );
+        }
         set_sync_delay(std::time::Duration::from_millis(1));
     });
 }
