@@ -92,6 +92,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Archive checks](archive-checks.md) | Reading the archive back |
 | [Unarchived block repair](unarchived-block-repair.md) | Copying unarchived blocks to a new disk |
 | [Pruning space](pruning-space.md) | The disk space that pruning's copies need |
+| [The feed](feed.md) | Entries derived from verified exports, cursors that survive recoveries, and the relay |
 | [Indexer cache](indexer-cache.md) | The indexer as a cache of the archive |
 | [Indexer storage](indexer-storage.md) | The first indexer's database; replaced by the indexer cache |
 | [Statement cursors](statement-cursors.md) | Cursors across recoveries |

@@ -30,6 +30,7 @@ const PAYMENT_BYTES: usize = 128 << 10;
 pub const METHOD_LIMITS: &[MethodLimits] = &[
     // The codec bounds the number of payments, and with it the decoded size.
     MethodLimits::for_stream("Submit", MAX_REQUEST_BYTES),
+    MethodLimits::for_stream("WatchFeed", MAX_REQUEST_BYTES),
     MethodLimits::for_stream("ServerReflectionInfo", QUERY_BYTES),
     MethodLimits::for_call("SubmitPayment", PAYMENT_BYTES, FLAT_FACTOR),
     MethodLimits::for_call("GetStatus", PAYMENT_BYTES, FLAT_FACTOR),

@@ -13,6 +13,7 @@ use crate::{
     age::is_recent,
     collators::Collators,
     evidence::MasterPosition,
+    feed::SharedBlocks,
     hedging::EVIDENCE_TIMEOUT,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
     routing::{Routing, StateWatch},
@@ -56,6 +57,7 @@ struct ClientState {
     predecessors: Vec<Predecessors>,
     sequence_allocators: SequenceAllocators,
     shared_queues: SharedQueues,
+    feed_blocks: SharedBlocks,
 }
 
 /// Bounds the calls in flight that fetch one shard's evidence for submitted payments.
@@ -170,6 +172,7 @@ impl Client {
                     .collect(),
                 sequence_allocators: SequenceAllocators::default(),
                 shared_queues: SharedQueues::new(genesis.shard_count()),
+                feed_blocks: SharedBlocks::default(),
                 call_limits: genesis
                     .shards
                     .iter()
@@ -344,6 +347,10 @@ impl Client {
 
     pub(crate) fn shared_queues(&self) -> &SharedQueues {
         &self.0.shared_queues
+    }
+
+    pub(crate) fn get_feed_blocks(&self) -> &SharedBlocks {
+        &self.0.feed_blocks
     }
 
     pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {

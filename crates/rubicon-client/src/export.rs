@@ -255,10 +255,10 @@ impl BlockFollower {
         server: &Arc<Server>,
         max_block_count: u64,
     ) -> Result<(), ClientError> {
-        let mut stub = match self.source_server {
-            // A connection per source block would use up the local ports.
-            Some(_) => server.get_stream_stub(),
-            None => server.open_stub_with_window(self.window_bytes),
+        let mut stub = match self.request.to_height == Some(self.request.from_height) {
+            // A connection per block would use up the local ports.
+            true => server.get_stream_stub(),
+            false => server.open_stub_with_window(self.window_bytes),
         };
         let request = ExportBlocksRequest {
             include_proof: self.request.include_proof || self.verification >= Verification::Block,
@@ -482,7 +482,7 @@ impl BlockFollower {
     }
 }
 
-fn decode_header_evidence(block: &ExportedBlock) -> Result<HeaderEvidence, ClientError> {
+pub(crate) fn decode_header_evidence(block: &ExportedBlock) -> Result<HeaderEvidence, ClientError> {
     let message = FinalHeader {
         header: block.header.clone(),
         master_height: block.master_height,

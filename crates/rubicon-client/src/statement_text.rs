@@ -1,10 +1,10 @@
 //! Statements as CSV and text, shared by the gateway and the command line.
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use jiff::Timestamp;
+use jiff::{Timestamp, civil::Date, tz::TimeZone};
 
 use crate::{
-    ClientError,
+    ClientError, Code,
     json::{EntryJson, StatementJson},
     proto::StatementPage,
 };
@@ -183,6 +183,24 @@ pub fn format_time(time_ms: u64) -> String {
     time.map_or_else(|| time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
+/// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds. It rounds
+/// up, which selects the same blocks as the exact time for both ends of a period.
+pub fn parse_time(text: &str) -> Result<u64, ClientError> {
+    let describe = |message| ClientError::new(Code::InvalidArgument, message);
+    let time = match Date::strptime("%Y-%m-%d", text) {
+        Ok(date) => date.to_zoned(TimeZone::UTC).map(|time| time.timestamp()),
+        Err(_) => text.parse(),
+    };
+    let time = time.map_err(|error| {
+        describe(format!(
+            "expected a date such as 2027-01-31, or a time such as 2027-01-31T09:00:00+01:00: {error}"
+        ))
+    })?;
+    (u128::try_from(time.as_nanosecond()).ok())
+        .and_then(|time_ns| time_ns.div_ceil(1_000_000).try_into().ok())
+        .ok_or_else(|| describe("expected a time from 1970 on".to_owned()))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -235,6 +253,21 @@ mod tests {
             "März Miete",
         ] {
             assert_eq!(escape_reference(reference), reference);
+        }
+    }
+
+    #[test]
+    fn fraction_of_a_millisecond_is_rounded_up() {
+        assert_eq!(parse_time("1970-01-01T00:00:01.0005Z").unwrap(), 1001);
+        assert_eq!(parse_time("1970-01-01T00:00:01.001Z").unwrap(), 1001);
+    }
+
+    #[test]
+    fn time_needs_an_offset_unless_it_is_a_date() {
+        assert_eq!(parse_time("1970-01-02").unwrap(), 86_400_000);
+        assert_eq!(parse_time("1970-01-01T02:00:00+01:00").unwrap(), 3_600_000);
+        for text in ["1970-01-02T09:00:00", "01/02/2027", "1969-12-31", ""] {
+            assert!(parse_time(text).is_err(), "{text}");
         }
     }
 }

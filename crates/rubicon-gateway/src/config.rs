@@ -25,6 +25,8 @@ pub struct GatewayConfig {
     pub max_subscriptions: u32,
     /// Open block exports.
     pub max_exports: u32,
+    /// Open feeds.
+    pub max_feeds: u32,
     /// How long a single submission waits before it returns the payment's current status.
     pub submit_timeout_ms: u64,
     /// How long a busy `Submit` stream collects payments for one shard before forwarding them.
@@ -55,6 +57,7 @@ impl Default for GatewayConfig {
             max_unanswered_bytes: const { NonZeroU32::new(64 << 20).unwrap() },
             max_subscriptions: 1024,
             max_exports: 256,
+            max_feeds: 32,
             submit_timeout_ms: 20_000,
             forward_interval_ms: 20,
             allowed_origins: Vec::new(),

@@ -220,6 +220,14 @@ impl Rubicon for Gateway {
         Ok(Response::new(proto::GetIndexerStatusResponse { indexers }))
     }
 
+    async fn watch_feed(
+        &self,
+        request: Request<Streaming<proto::WatchFeedRequest>>,
+    ) -> Reply<BoxStream<proto::FeedPage>> {
+        let pages = self.open_feed(crate::feed::read_request(request.into_inner()).await?)?;
+        Ok(Response::new(Box::pin(pages.err_into())))
+    }
+
     async fn watch_account(
         &self,
         request: Request<WatchAccountRequest>,

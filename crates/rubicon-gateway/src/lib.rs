@@ -6,6 +6,7 @@
 mod activity;
 mod config;
 mod export;
+mod feed;
 mod fork_file;
 mod grpc;
 mod http;

@@ -17,6 +17,7 @@ pub(crate) struct Limits {
     /// `None` if the byte budget is always reached first.
     requests: Option<Limit>,
     exports: Limit,
+    pub feeds: Limit,
     pub submit_streams: Limit,
     pub subscriptions: Limit,
 }
@@ -32,6 +33,7 @@ impl Limits {
             requests: (u64::from(config.max_concurrent_requests) < max_request_count)
                 .then(|| create_limit("max_concurrent_requests", config.max_concurrent_requests)),
             exports: create_limit("max_exports", config.max_exports),
+            feeds: create_limit("max_feeds", config.max_feeds),
             submit_streams: create_limit("max_submit_streams", config.max_submit_streams),
             subscriptions: create_limit("max_subscriptions", config.max_subscriptions),
         }

@@ -117,6 +117,28 @@ pub fn open_waiting_admin_port(
     open_admin_port(address, router)
 }
 
+/// Starts the log and metrics of a process that is in no topology. The future serves `/health` and
+/// `/metrics` at `address`, if there is one.
+pub fn start_tool_telemetry(
+    address: Option<SocketAddr>,
+) -> anyhow::Result<impl Future<Output = ()>> {
+    let metrics = telemetry::install_telemetry(crate::LogFormat::Text)?;
+    let rendered = metrics.clone();
+    let router = Router::new()
+        .route("/health", get(async || "ok\n"))
+        .route("/metrics", get(async move || rendered.render()));
+    let server = (address.map(|address| open_admin_port(address, router))).transpose()?;
+    Ok(async move {
+        let run_upkeep = async {
+            loop {
+                tokio::time::sleep(METRICS_UPKEEP_INTERVAL).await;
+                metrics.run_upkeep();
+            }
+        };
+        tokio::join!(futures::future::OptionFuture::from(server), run_upkeep).1
+    })
+}
+
 fn open_admin_port(
     address: SocketAddr,
     router: Router,

@@ -32,7 +32,7 @@ mod telemetry;
 mod usage;
 mod warm_up;
 
-pub use admin::open_waiting_admin_port;
+pub use admin::{open_waiting_admin_port, start_tool_telemetry};
 pub use admin_bodies::{FaultSettings, NodeStatus, ReplicaStatus, SliceFault};
 pub use builder::NodeBuilder;
 pub use chain_files::{

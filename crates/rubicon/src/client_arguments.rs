@@ -36,8 +36,17 @@ pub struct ApiArguments {
 impl ApiArguments {
     /// Connects, and runs `command` to its end on a new runtime.
     pub fn run_command<T>(&self, command: impl AsyncFnOnce(Client) -> Result<T>) -> Result<T> {
+        self.run_with_threads(1, command)
+    }
+
+    /// Like [`run_command`](Self::run_command), with `thread_count` worker threads.
+    pub fn run_with_threads<T>(
+        &self,
+        thread_count: usize,
+        command: impl AsyncFnOnce(Client) -> Result<T>,
+    ) -> Result<T> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
-            .worker_threads(1)
+            .worker_threads(thread_count)
             .enable_all()
             .build()?;
         let pin = ChainPin::new(&self.state, &self.api)?;

@@ -76,6 +76,8 @@ enum Command {
     Trace(commands::trace::Arguments),
     /// List an account's debits and credits.
     Statement(commands::statement::Arguments),
+    /// Deliver the entries of many accounts as signed webhooks and as PostgreSQL rows.
+    Relay(commands::relay::Arguments),
     /// Print the proof of a payment's result.
     Receipt(commands::receipt::Arguments),
     /// Check a receipt or balance proof offline against the genesis.
@@ -145,6 +147,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => commands::status::run(arguments),
         Command::Trace(arguments) => commands::trace::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
+        Command::Relay(arguments) => commands::relay::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Checkpoint(arguments) => commands::checkpoint::run(arguments),

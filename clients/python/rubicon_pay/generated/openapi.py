@@ -54,6 +54,13 @@ class ClaimedBlock(TypedDict):
     shard: int
 
 
+class FeedRequestJson(TypedDict):
+    accounts: NotRequired[list[str]]
+    all_accounts: NotRequired[bool]
+    cursor: NotRequired[str]
+    from_time_ms: NotRequired[int]
+
+
 class ForwardingJson(TypedDict):
     share_basis_points: int
     to: str
@@ -192,6 +199,14 @@ class EntryJson(TypedDict):
     reference_hex: NotRequired[str | None]
     shard: int
     transfers: NotRequired[list[TransferJson]]
+
+
+class FeedPageJson(TypedDict):
+    complete_before_ms: int
+    entries: list[EntryJson]
+    next_cursor: str
+    retract_above_master_height: NotRequired[int | None]
+    retry_cursor: str
 
 
 PaymentJson = TypedDict(

@@ -635,6 +635,32 @@ class WatchAccountRequest(_message.Message):
     send_heartbeats: bool
     def __init__(self, address: _Optional[bytes] = ..., cursor: _Optional[bytes] = ..., send_heartbeats: _Optional[bool] = ...) -> None: ...
 
+class WatchFeedRequest(_message.Message):
+    __slots__ = ("accounts", "all_accounts", "cursor", "from_time_ms")
+    ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    ALL_ACCOUNTS_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    FROM_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    accounts: bytes
+    all_accounts: bool
+    cursor: bytes
+    from_time_ms: int
+    def __init__(self, accounts: _Optional[bytes] = ..., all_accounts: _Optional[bool] = ..., cursor: _Optional[bytes] = ..., from_time_ms: _Optional[int] = ...) -> None: ...
+
+class FeedPage(_message.Message):
+    __slots__ = ("entries", "next_cursor", "retry_cursor", "retract_above_master_height", "complete_before_ms")
+    ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    NEXT_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RETRY_CURSOR_FIELD_NUMBER: _ClassVar[int]
+    RETRACT_ABOVE_MASTER_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    COMPLETE_BEFORE_MS_FIELD_NUMBER: _ClassVar[int]
+    entries: _containers.RepeatedCompositeFieldContainer[LedgerEntry]
+    next_cursor: bytes
+    retry_cursor: bytes
+    retract_above_master_height: int
+    complete_before_ms: int
+    def __init__(self, entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., next_cursor: _Optional[bytes] = ..., retry_cursor: _Optional[bytes] = ..., retract_above_master_height: _Optional[int] = ..., complete_before_ms: _Optional[int] = ...) -> None: ...
+
 class GetIndexerStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...

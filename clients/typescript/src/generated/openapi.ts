@@ -140,6 +140,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/v1/feed": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Streams the statement entries of many accounts, in order and without gaps */
+        post: operations["watch_feed"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/v1/genesis": {
         parameters: {
             query?: never;
@@ -572,6 +589,50 @@ export interface components {
             shard: number;
             /** @description The transfers of a debit that has more than one. */
             transfers?: components["schemas"]["TransferJson"][];
+        };
+        /** @description One page of a feed. */
+        FeedPageJson: {
+            /**
+             * Format: int64
+             * @description Every entry with a lower `chain_time_ms` is in this page or an earlier one.
+             */
+            complete_before_ms: number;
+            /** @description By master height, shard, height and execution order. They have no `balance`. */
+            entries: components["schemas"]["EntryJson"][];
+            /** @description Resumes after this page. */
+            next_cursor: string;
+            /**
+             * Format: int64
+             * @description After a recovery: discard every earlier entry whose `master_height` is above this one. Those
+             *     that the chain has kept are sent again.
+             */
+            retract_above_master_height?: number | null;
+            /** @description Resumes before this page, and also retracts its entries if a recovery drops them. */
+            retry_cursor: string;
+        };
+        /** @description Selects the entries of a feed. */
+        FeedRequestJson: {
+            /**
+             * @description Up to 1,048,576 addresses.
+             * @default []
+             */
+            accounts: string[];
+            /**
+             * @description Selects every account instead.
+             * @default false
+             */
+            all_accounts: boolean;
+            /**
+             * @description The `next_cursor` or `retry_cursor` of a page.
+             * @default
+             */
+            cursor: string;
+            /**
+             * Format: int64
+             * @description Without `cursor`: the chain time at which the feed starts, in Unix milliseconds.
+             * @default 0
+             */
+            from_time_ms: number;
         };
         /** @description A rule that sends a share of each credit on. */
         ForwardingJson: {
@@ -1156,6 +1217,39 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["ChainJson"];
+                };
+            };
+        };
+    };
+    watch_feed: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["FeedRequestJson"];
+            };
+        };
+        responses: {
+            /** @description One page per line, without end. A failure ends it with a line that is an ApiError */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/jsonl": components["schemas"]["FeedPageJson"];
+                };
+            };
+            /** @description No answer */
+            default: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["ApiError"];
                 };
             };
         };

@@ -17,6 +17,6 @@ pub use payment::{
     Amount, ForwardingJson, KeySetJson, PaymentJson, SignerJson, TransferJson, format_reference,
 };
 pub use result::ResultJson;
-pub use statement::{EntryJson, StatementJson, TraceJson};
+pub use statement::{EntryJson, FeedPageJson, StatementJson, TraceJson};
 pub use status::{ArchiverStatusJson, ChainStatusJson, IndexerStatusJson, ShardStatusJson};
 pub use supply::SupplyJson;

@@ -5,7 +5,7 @@ use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::{Amount, ResultJson, TransferJson, payment::format_reference};
-use crate::proto::{LedgerEntry, PaymentTrace, StatementPage};
+use crate::proto::{FeedPage, LedgerEntry, PaymentTrace, StatementPage};
 
 /// One message executed on one account.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -148,6 +148,35 @@ impl From<&StatementPage> for StatementJson {
                 .iter()
                 .map(|gap| [gap.first_master_height, gap.last_master_height])
                 .collect(),
+        }
+    }
+}
+
+/// One page of a feed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, ToSchema)]
+pub struct FeedPageJson {
+    /// After a recovery: discard every earlier entry whose `master_height` is above this one. Those
+    /// that the chain has kept are sent again.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retract_above_master_height: Option<u64>,
+    /// By master height, shard, height and execution order. They have no `balance`.
+    pub entries: Vec<EntryJson>,
+    /// Resumes after this page.
+    pub next_cursor: String,
+    /// Resumes before this page, and also retracts its entries if a recovery drops them.
+    pub retry_cursor: String,
+    /// Every entry with a lower `chain_time_ms` is in this page or an earlier one.
+    pub complete_before_ms: u64,
+}
+
+impl From<&FeedPage> for FeedPageJson {
+    fn from(page: &FeedPage) -> Self {
+        Self {
+            retract_above_master_height: page.retract_above_master_height,
+            entries: page.entries.iter().map(EntryJson::from).collect(),
+            next_cursor: hex::encode(&page.next_cursor),
+            retry_cursor: hex::encode(&page.retry_cursor),
+            complete_before_ms: page.complete_before_ms,
         }
     }
 }

@@ -199,7 +199,7 @@ fn is_above_tip(client: &Client, shard: u32, height: u64) -> bool {
         .is_some_and(|shard| height > shard.height)
 }
 
-fn encode_line(value: &impl Serialize) -> Vec<u8> {
+pub(super) fn encode_line(value: &impl Serialize) -> Vec<u8> {
     let mut line = serde_json::to_vec(value).expect("the value has only string keys");
     line.push(b'\n');
     line

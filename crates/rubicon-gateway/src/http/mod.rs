@@ -4,6 +4,7 @@ mod accounts;
 mod chain;
 mod error;
 mod explorer;
+mod feed;
 mod payments;
 mod statements;
 
@@ -48,6 +49,7 @@ const UNBUFFERED_HEADER: (&str, &str) = ("x-accel-buffering", "no");
         statements::get_statement,
         statements::get_statement_csv,
         statements::watch_account,
+        feed::watch_feed,
         chain::get_chain,
         chain::get_genesis,
         chain::get_supply,
@@ -132,6 +134,10 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         .route(
             "/v1/accounts/{address}/statement.csv",
             get(statements::get_statement_csv),
+        )
+        .route(
+            "/v1/feed",
+            post(feed::watch_feed).layer(DefaultBodyLimit::max(feed::MAX_BODY_BYTES)),
         )
         .route("/v1/chain", get(chain::get_chain))
         .route("/v1/genesis", get(chain::get_genesis))

@@ -197,7 +197,7 @@ pub(super) async fn watch_account(
     ))
 }
 
-fn parse_hex(name: &str, digits: &[u8]) -> Result<Bytes, ApiError> {
+pub(super) fn parse_hex(name: &str, digits: &[u8]) -> Result<Bytes, ApiError> {
     hex::decode(digits)
         .map(Bytes::from)
         .map_err(|error| ApiError::from_invalid_request(format!("invalid {name}: {error}")))

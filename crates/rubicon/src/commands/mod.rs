@@ -24,6 +24,7 @@ pub mod node_key;
 pub mod pay;
 pub mod receipt;
 pub mod reconfigure;
+pub mod relay;
 pub mod replay;
 pub mod restore_archive;
 pub mod sent;

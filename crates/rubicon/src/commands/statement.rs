@@ -3,15 +3,15 @@
 use std::{io::Write, time::Duration};
 
 use anstream::eprintln;
-use anyhow::{Context, bail};
+use anyhow::bail;
 use futures::TryStreamExt;
-use jiff::{civil::Date, tz::TimeZone};
 use rubicon_client::{
     Client,
     json::{Amount, StatementJson},
     proto::{GetStatementRequest, StatementPage, WatchAccountRequest},
     statement_text::{
         CSV_PAGE_LENGTH, describe_gaps, encode_pages, format_optional, format_time, list_warnings,
+        parse_time,
     },
 };
 use rubicon_types::{Address, Currency, format_amount};
@@ -191,19 +191,6 @@ async fn write_csv(client: &Client, request: GetStatementRequest) -> anyhow::Res
     Ok(())
 }
 
-/// Parses an RFC 3339 time, or a date as its first instant in UTC, to Unix milliseconds. It rounds
-/// up, which selects the same blocks as the exact time for both ends of a period.
-fn parse_time(text: &str) -> anyhow::Result<u64> {
-    let time = match Date::strptime("%Y-%m-%d", text) {
-        Ok(date) => date.to_zoned(TimeZone::UTC)?.timestamp(),
-        Err(_) => text.parse().context(
-            "expected a date such as 2027-01-31, or a time such as 2027-01-31T09:00:00+01:00",
-        )?,
-    };
-    let time_ns = u128::try_from(time.as_nanosecond()).context("expected a time from 1970 on")?;
-    Ok(time_ns.div_ceil(1_000_000).try_into()?)
-}
-
 #[cfg(test)]
 mod tests {
     use rubicon_client::proto::{EntryKind, LedgerEntry};
@@ -259,20 +246,5 @@ mod tests {
             ..StatementPage::default()
         };
         assert!(format_page(&(&page).into(), None, None).contains(r"ü\u{202e}1"));
-    }
-
-    #[test]
-    fn fraction_of_a_millisecond_is_rounded_up() {
-        assert_eq!(parse_time("1970-01-01T00:00:01.0005Z").unwrap(), 1001);
-        assert_eq!(parse_time("1970-01-01T00:00:01.001Z").unwrap(), 1001);
-    }
-
-    #[test]
-    fn time_needs_an_offset_unless_it_is_a_date() {
-        assert_eq!(parse_time("1970-01-02").unwrap(), 86_400_000);
-        assert_eq!(parse_time("1970-01-01T02:00:00+01:00").unwrap(), 3_600_000);
-        for text in ["1970-01-02T09:00:00", "01/02/2027", "1969-12-31", ""] {
-            assert!(parse_time(text).is_err(), "{text}");
-        }
     }
 }

@@ -9,6 +9,7 @@ mod closed_output;
 mod common;
 mod devnet;
 mod exports;
+mod feed;
 mod genesis;
 mod indexer;
 mod integrator;

@@ -35,6 +35,7 @@ fn devnet_opens_a_recovered_chain_of_versions_1_to_4() {
     let devnet = Devnet::start(fixture.directory(), "");
     fixture.check_accounts();
     fixture.check_blocks();
+    fixture.check_feed();
     fixture.check_cursors();
     fixture.check_stored_claims();
     let verify = "verify dropped_receipt.json --genesis chain/genesis.json";
@@ -55,6 +56,7 @@ fn check_release(release: &str) {
     fixture.check_resends();
     fixture.check_accounts();
     fixture.check_blocks();
+    fixture.check_feed();
     fixture.check_stored_proofs();
     if has_later_features {
         fixture.check_cursors();
@@ -81,6 +83,14 @@ fn check_release(release: &str) {
 impl Fixture {
     fn run_json_client(&self, arguments: &str) -> Value {
         parse_json(&self.run_client(&format!("{arguments} --json")))
+    }
+
+    fn check_feed(&self) {
+        let names = self.expected["accounts"].as_object().unwrap().keys();
+        crate::feed::check_feed(
+            &self.get_gateway_url(),
+            names.map(|name| self.get_address(name)),
+        );
     }
 
     fn check_stored_proofs(&self) {

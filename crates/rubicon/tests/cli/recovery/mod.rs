@@ -1,7 +1,7 @@
 //! The runbook `docs/recovery.md`, on real processes. The gateway, the indexer and the archiver
 //! keep running through each recovery.
 
-mod chain;
+pub mod chain;
 mod drills;
 mod epochs;
 mod known_issues;

@@ -1,0 +1,29 @@
+# The feed
+
+**Problem.** A subscription covered one account, and the 1,025th got HTTP 429. The only stream of everything was the per-shard export, whose credits lack the reference.
+Back ends need the entries of up to a million accounts, as webhooks or rows, verified against final headers. The index must shrink from 319 to 200 bytes per payment, so the feed may add no row.
+
+| Option | Why not |
+|---|---|
+| Scan the index's `content` tree | A stored credit has no account, and index keys hash it. Adding it costs 32 bytes per payment |
+| Merge the accounts' index rows | One seek per account and block: a million seeks per tick |
+| The indexer replans its blocks for each subscriber, and the relay checks each entry against a trace | This was the plan. But only a whole trace proves a credit: `groups_hash` is flat. A relay that has the trace can derive the entry, so the indexer's copy only adds a comparison. It also cannot notice a hidden block, and split indexers need a common watermark |
+| A proof per entry: the debit's leaf and a settlement proof | It shows neither a credit's height, logical time and id, nor any forward |
+| **Derive entries in the SDK from verified exports** | Chosen. One implementation serves the gateway, the relay and Rust programs. It stores nothing, inherits the exports' failover, works without an indexer for recent blocks, and proves completeness |
+
+The price: a feed of one account reads its whole shard, and the relay needs the right to read whole blocks.
+
+**Order.** A round covers the blocks up to one verified master state, so a stalled shard delays nothing, and no proof that a master block has no further header is needed. Headers are merged first, and only busy blocks are loaded.
+
+**References.** A credit names its source block. That block either executed the payment, or forwarded a message that names an earlier one. So each block leaves a small table from payment id to reference or earlier block, and no lookup by id is needed.
+
+**Cursors.** A vector of heights would tie a cursor to its account set. A scalar position needs a search on each resume: exponential from the tip, so a recent cursor costs two or three headers per shard.
+
+**Retractions.** A statement's cursor restarts at the statement's beginning, because a recovery does not say where an abandoned branch left the chain. For a feed of all accounts that is the whole history.
+So the cursor has up to 48 hashes of master blocks at growing distances, like Bitcoin's block locator. A unit test shows that a retraction covers at most 1.5 times the dropped blocks, up to 100,000 of them.
+A server cannot cause a false retraction, since each comparison uses a final header.
+
+A relay that stores its cursor after a delivery has a hole: it dies after the receiver has stored a page, a recovery drops that page, and the old cursor is still valid, so nothing is retracted.
+Two stored cursors do not close it: the newer one can retract below the older one, which then skips entries. `retry_cursor` has the position before the page and the hashes after it, and is stored first.
+
+**Webhooks** carry many entries and are sent one at a time. One entry per request, in order per account, would give a busy merchant 20 entries/s at a round trip of 50 ms.
