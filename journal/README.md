@@ -106,6 +106,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Review of changed assertions](review-of-changed-assertions.md) | Which tests of the groundwork became weaker |
 | [A disk-backed store](disk-backed-store.md) | QMDB costs three to four times the budget |
 | [Account extensions](account-extensions.md) | A plain part, tagged extensions and named counters |
+| [Holds, grants and controls](delegated-actions.md) | Ids without tombstones, who pays for what, and funds across counters |
 | [Opening accounts](opening-accounts.md) | A Jacobi symbol for new addresses, and their work |
 | [Sender limit](sender-limit.md) | Why one sender can make 277,000 transfers/s |
 | [Account rules](account-rules.md) | Rules against stranded money and free state |

@@ -40,5 +40,4 @@ that counter would then get no final result at all, so an ended counter keeps it
 Listing the uses found one bug. After an unsecured payment, admission looked up the new balance under the counter's address, which is
 no account for a named counter. It got 0, and refused the waiting successors.
 
-**Open.** The mempool reserves funds per counter. With many counters per account, their failed payments could pay less than their fees.
-Reserving per account would cost every plain payment a second lookup, unless only accounts with extensions take that path.
+[Holds, grants and controls](delegated-actions.md) chose other ids in the end, and reserve an account's funds across its counters.

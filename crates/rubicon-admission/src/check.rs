@@ -14,7 +14,7 @@ use rubicon_types::Address;
 use crate::{
     context::AdmissionContext,
     outcome_window::BlockSummary,
-    refusal::{BAD_SIGNATURE, FEE_TOO_HIGH, Refusal, UNFUNDED},
+    refusal::{FEE_TOO_HIGH, Refusal, UNFUNDED},
 };
 
 /// A candidate, and what is known about it so far.
@@ -85,6 +85,7 @@ pub(crate) async fn check_batch<A: Application>(
     );
     let engine = context.shard.get_latest_engine();
     let read_senders = |state: &ShardState<A::Executor>| {
+        let chain_time_ms = state.final_header().chain_time_ms;
         let accounts = state.get_final_accounts(&senders);
         for (check, account) in checks.iter_mut().zip(accounts.iter().map(Option::as_ref)) {
             let Candidate {
@@ -93,12 +94,11 @@ pub(crate) async fn check_batch<A: Application>(
                 changes_keys,
                 ..
             } = &mut check.candidate;
-            *changes_keys = A::changes_keys(external);
-            check.sender =
-                account.map(|account| A::read_sender(engine.executor(), account, external));
-            if let Some(account) = account.filter(|_| *changes_keys) {
+            check.sender = A::read_sender(engine.executor(), account, external, chain_time_ms);
+            if let Some(account) = account.filter(|_| A::changes_keys(external)) {
                 check.overtaken_counters = A::list_affected_counters(account, external);
                 // The mempool itself orders the externals of one counter.
+                *changes_keys = check.overtaken_counters.contains(&summary.sender);
                 (check.overtaken_counters).retain(|counter| *counter != summary.sender);
             }
         }
@@ -109,7 +109,10 @@ pub(crate) async fn check_batch<A: Application>(
         check.refusal = match check.sender {
             // Anyone can name any sender. After a temporary refusal, a gateway would resend the
             // external, and hold that sender's own ones behind it.
-            Some(sender) if !sender.is_authorized => Some(BAD_SIGNATURE),
+            Some(SenderStatus {
+                denial: Some(denial),
+                ..
+            }) => Some(denial.into()),
             _ if A::exceeds_max_fee(engine.executor(), &check.candidate.external) => {
                 Some(FEE_TOO_HIGH)
             }
@@ -198,7 +201,8 @@ mod tests {
                 let sender = Some(SenderStatus {
                     next_sequence: 0,
                     balance: 0,
-                    is_authorized: true,
+                    denial: None,
+                    shared_balance: None,
                 });
                 Check {
                     sender,

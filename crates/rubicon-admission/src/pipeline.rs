@@ -171,6 +171,8 @@ impl<A: Application> AdmissionPipeline<A> {
                     debit: check.debit,
                     balance: sender.balance,
                     is_current,
+                    shared: (sender.shared_balance)
+                        .map(|shared| (A::Executor::get_sender(&check.candidate.external), shared)),
                 };
                 let get_coverage = || mempool.get_coverage(&check.candidate.summary, &funding);
                 check.refusal = (self.filter)
@@ -311,10 +313,10 @@ impl<A: Application> AdmissionPipeline<A> {
     pub async fn update_balance(&mut self, external: &ExternalOf<A>) {
         let (engine, mut balance) = (self.context.shard.get_latest_engine(), 0);
         read_final_state(&self.context.shard, |state| {
-            balance = (state.get_final_account(&A::Executor::get_sender(external)))
-                .map_or(0, |account| {
-                    A::read_sender(engine.executor(), &account, external).balance
-                });
+            let account = state.get_final_account(&A::Executor::get_sender(external));
+            let chain_time_ms = state.final_header().chain_time_ms;
+            balance = A::read_sender(engine.executor(), account.as_ref(), external, chain_time_ms)
+                .map_or(0, |sender| sender.balance);
         })
         .await;
         let counter = A::Executor::get_sequence_owner(external);

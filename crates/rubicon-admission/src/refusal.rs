@@ -1,7 +1,7 @@
 //! Refusals, which are never final.
 
 use rubicon_api::proto::Reason;
-use rubicon_engine::RuleViolation;
+use rubicon_engine::{RuleViolation, SenderDenial};
 use rubicon_master::Congested;
 use rubicon_shard::mempool::Rejection;
 use rubicon_types::TICK_MS;
@@ -46,6 +46,16 @@ impl From<RuleViolation> for Refusal {
         match violation {
             RuleViolation::SequenceTooHigh => Self::new(Reason::SequenceTooHigh, 0),
             RuleViolation::UnsafeAddress => Self::new(Reason::UnsafeAddress, 0),
+        }
+    }
+}
+
+impl From<SenderDenial> for Refusal {
+    fn from(denial: SenderDenial) -> Self {
+        match denial {
+            SenderDenial::WrongSigners => BAD_SIGNATURE,
+            SenderDenial::OutOfScope => Self::new(Reason::NotPermitted, 0),
+            SenderDenial::Frozen => Self::new(Reason::AccountFrozen, 0),
         }
     }
 }

@@ -6,10 +6,13 @@
 )]
 
 use bytes::Bytes;
-use rubicon_ledger::{ActionKind, BalanceKind, Outcome, SignedPayment, Transfer, TransferKind};
+use rubicon_ledger::{
+    Action, ActionKind, BalanceKind, Counter, GrantTerms, Outcome, SignedPayment, Transfer,
+    TransferKind,
+};
 use rubicon_types::{Address, BlockFormat, Charge, Hash, Header, TracedMessage};
 
-use crate::proto::{EntryKind, EntryTransfer, LedgerEntry};
+use crate::proto::{EntryKind, EntryTransfer, LedgerEntry, Reason};
 
 /// What `message`, which is `payment`, took from its sender. Protocol version 1 recorded none of
 /// that, and charged the fee of the genesis only for an executed payment.
@@ -107,11 +110,21 @@ impl LedgerEntry {
             ActionKind::Transfers
             | ActionKind::Close
             | ActionKind::SetForwarding
-            | ActionKind::SetKeys => EntryKind::Debit,
+            | ActionKind::SetKeys
+            | ActionKind::Authorize
+            | ActionKind::Capture
+            | ActionKind::Void
+            | ActionKind::Refund
+            | ActionKind::Grant
+            | ActionKind::Revoke
+            | ActionKind::GrantedTransfers
+            | ActionKind::Freeze
+            | ActionKind::Unfreeze
+            | ActionKind::Seize => EntryKind::Debit,
         };
         let is_single = transfers.len() == 1;
         let only_transfer = transfers.pop_if(|_| is_single);
-        Self {
+        let mut entry = Self {
             kind: kind.into(),
             payment_id: Bytes::copy_from_slice(&payment.id().0),
             counterparty: only_transfer.unwrap_or_default().recipient,
@@ -123,7 +136,48 @@ impl LedgerEntry {
             outcome: format_outcome(outcome),
             logical_time: lt,
             ..Self::default()
+        };
+        if !payment.is_transfer() {
+            entry.add_related_ids(payment);
         }
+        entry
+    }
+
+    /// Names the hold, the grant and the refunded payment of `payment`.
+    fn add_related_ids(&mut self, payment: &SignedPayment) {
+        let to_bytes = |bytes: [u8; 32]| Bytes::copy_from_slice(&bytes);
+        match payment.counter() {
+            Counter::Hold(id) => self.hold_id = to_bytes(id.0),
+            Counter::Grant(id) => self.grant_id = to_bytes(id.0),
+            Counter::Payments | Counter::Keys | Counter::Control => {}
+        }
+        let action = payment.action();
+        if let Action::Authorize(terms) = action {
+            (self.hold_id, self.counterparty) = (self.payment_id.clone(), to_bytes(terms.payee.0));
+            (self.held_amount, self.hold_duration_s) = (terms.amount, terms.duration_s);
+        } else if let Action::Refund { payment_id, .. } = action {
+            self.refunded_payment_id = to_bytes(payment_id.0);
+        } else if let Action::Grant(GrantTerms { key, .. }) | Action::Revoke { key } = action {
+            self.counterparty = to_bytes(key.0);
+        }
+    }
+}
+
+impl Reason {
+    /// The reason of a payment that failed with the code `outcome`.
+    pub fn from_failure(outcome: u8) -> Self {
+        let reasons = [
+            (Outcome::HoldExpired, Self::HoldExpired),
+            (Outcome::LimitExceeded, Self::LimitExceeded),
+            (Outcome::TooManyHolds, Self::TooManyHolds),
+            (Outcome::TooManyGrants, Self::TooManyGrants),
+            (Outcome::NoActiveGrant, Self::NoActiveGrant),
+            (Outcome::NotFrozen, Self::NotFrozen),
+        ];
+        (reasons
+            .into_iter()
+            .find(|(failure, _)| u8::from(*failure) == outcome))
+        .map_or(Self::InsufficientFunds, |(_, reason)| reason)
     }
 }
 

@@ -107,6 +107,8 @@ impl PaymentResult {
                     | Reason::UnsafeAddress
                     | Reason::Dropped
                     | Reason::FeeTooHigh
+                    | Reason::NotPermitted
+                    | Reason::AccountFrozen
             )
     }
 

@@ -15,6 +15,7 @@ use rubicon_ledger::{
 };
 use rubicon_types::{Address, Charge, Genesis, Hash, MoneyConfig, Revision, Revisions, ShardId};
 
+use crate::delegation::{Clock, Delegate, Delegations, encode_keys, find_delegate, is_signed_by};
 use crate::state_root::{StateEntry, compute_state_root};
 
 const CLOSED_TAG: u8 = 1;
@@ -43,7 +44,25 @@ fn is_invalid(payment: &SignedPayment) -> bool {
             share_basis_points,
         } => share_basis_points > 0 && has_small_order(&target),
         Action::SetKeys(key_set) => key_set.keys.iter().any(has_small_order),
-        Action::Transfers(_) | Action::Close | Action::Mint(_) | Action::Burn(_) => false,
+        Action::Authorize(terms) => {
+            let mut keys = terms.capture_keys.iter().flat_map(|set| &set.keys);
+            has_small_order(&terms.payee) || keys.any(has_small_order)
+        }
+        Action::Grant(terms) => {
+            has_small_order(&terms.key) || terms.payee.iter().any(has_small_order)
+        }
+        Action::Transfers(_)
+        | Action::Close
+        | Action::Mint(_)
+        | Action::Burn(_)
+        | Action::Capture { .. }
+        | Action::Void { .. }
+        | Action::Refund { .. }
+        | Action::Revoke { .. }
+        | Action::GrantedTransfers { .. }
+        | Action::Freeze
+        | Action::Unfreeze
+        | Action::Seize(_) => false,
     };
     (payment.allow_gaps() && payment.sequence() >= 1 << 63)
         || payment
@@ -75,8 +94,9 @@ pub(crate) struct Ledger {
     key_sets: HashMap<Address, KeySet>,
     /// By account: its next key sequence number, and its `next_sequence` when it used the last one.
     key_changes: HashMap<Address, [u64; 2]>,
-    /// The account of each address that names a key sequence.
-    key_sequence_owners: HashMap<Address, Address>,
+    delegations: HashMap<Address, Delegations>,
+    /// The next number of each named counter that has been used, by its address.
+    named_sequences: HashMap<Address, u64>,
     /// The totals of the issuer and the fee pool, if they are not zeros.
     issuances: HashMap<Address, Issuance>,
     money: MoneyConfig,
@@ -106,7 +126,8 @@ impl Ledger {
             rules: HashMap::default(),
             key_sets: HashMap::default(),
             key_changes: HashMap::default(),
-            key_sequence_owners: HashMap::default(),
+            delegations: HashMap::default(),
+            named_sequences: HashMap::default(),
             issuances: HashMap::default(),
             money: genesis.config.money.clone(),
             fee_pool: get_fee_pool(shard),
@@ -172,10 +193,8 @@ impl Ledger {
 
     /// The next number of the counter that `owner` names.
     pub fn get_next_sequence(&self, owner: &Address) -> u64 {
-        match self.key_sequence_owners.get(owner) {
-            Some(account) => self.key_changes[account][0],
-            None => self.get_account(owner).next_sequence,
-        }
+        (self.named_sequences.get(owner).copied())
+            .unwrap_or_else(|| self.get_account(owner).next_sequence)
     }
 
     pub fn count_accounts(&self) -> u64 {
@@ -234,56 +253,54 @@ impl Ledger {
 
     fn encode_extensions(&self, address: &Address) -> Vec<u8> {
         let mut bytes = Vec::new();
-        let mut add_entry = |tag: u8, fields: &[&[u8]]| {
+        let mut add_entry = |tag: u8, id: u64, fields: &[&[u8]]| {
             let value = fields.concat();
             bytes.push(tag);
-            bytes.extend(0u64.to_le_bytes());
+            bytes.extend(id.to_le_bytes());
             bytes.extend((value.len() as u16).to_le_bytes());
             bytes.extend(value);
         };
         let rule = self.rules.get(address).copied().unwrap_or_default();
         if rule.is_closed {
-            add_entry(CLOSED_TAG, &[]);
+            add_entry(CLOSED_TAG, 0, &[]);
         }
         if rule.share_basis_points > 0 {
             add_entry(
                 FORWARDING_TAG,
+                0,
                 &[&rule.target.0, &rule.share_basis_points.to_le_bytes()],
             );
         }
         if let Some(totals) = self.issuances.get(address) {
             add_entry(
                 ISSUANCE_TAG,
+                0,
                 &[&totals.minted.to_le_bytes(), &totals.burned.to_le_bytes()],
             );
         }
         if let Some(KeySet { threshold, keys }) = self.key_sets.get(address) {
-            let key_bytes = Vec::from_iter(keys.iter().flat_map(|key| key.0));
-            add_entry(
-                KEYS_TAG,
-                &[
-                    &[*threshold],
-                    &(keys.len() as u32).to_le_bytes(),
-                    &key_bytes,
-                ],
-            );
+            add_entry(KEYS_TAG, 0, &[&encode_keys(*threshold, keys)]);
         }
         if let Some(counters) = self.key_changes.get(address) {
             add_entry(
                 KEY_COUNTER_TAG,
+                0,
                 &[counters.map(u64::to_le_bytes).as_flattened()],
             );
         }
+        self.get_delegations(address).encode_extensions(add_entry);
         bytes
     }
 
     fn is_authorized(&self, payment: &SignedPayment) -> bool {
-        let signers = payment.signers();
-        let Some(KeySet { threshold, keys }) = self.key_sets.get(&payment.sender()) else {
-            return signers == [payment.sender().0];
-        };
-        let count = keys.iter().filter(|key| signers.contains(&key.0)).count();
-        count == signers.len() && count >= usize::from(*threshold)
+        match self.key_sets.get(&payment.sender()) {
+            Some(set) => is_signed_by(payment, set.threshold, &set.keys),
+            None => is_signed_by(payment, 1, &[payment.sender()]),
+        }
+    }
+
+    fn get_delegations(&self, address: &Address) -> &Delegations {
+        self.delegations.get(address).unwrap_or(Delegations::NONE)
     }
 
     /// The supply, if `address` is the issuer.
@@ -307,7 +324,17 @@ impl Ledger {
             ActionKind::Transfers
             | ActionKind::Close
             | ActionKind::SetForwarding
-            | ActionKind::SetKeys => (fee, Some(amounts)),
+            | ActionKind::SetKeys
+            | ActionKind::Refund
+            | ActionKind::Grant
+            | ActionKind::Revoke
+            | ActionKind::GrantedTransfers => (fee, Some(amounts)),
+            ActionKind::Authorize => (2 * fee, Some(0)),
+            ActionKind::Capture
+            | ActionKind::Void
+            | ActionKind::Freeze
+            | ActionKind::Unfreeze
+            | ActionKind::Seize => (0, Some(amounts)),
             ActionKind::Mint | ActionKind::Burn => {
                 match (self.get_supply(payment.sender()), payment.action()) {
                     (None, _) => (fee, None),
@@ -318,115 +345,215 @@ impl Ledger {
         }
     }
 
-    pub fn apply_payment(&mut self, payment: &SignedPayment, chain_time_ms: u64) -> Outcome {
-        self.emitted.clear();
-        self.charge = Charge::default();
+    /// The next number of the counter of `payment`, or the outcome that skips it.
+    fn check_payment(
+        &self,
+        payment: &SignedPayment,
+        action: Option<&Action>,
+        time_ms: u64,
+    ) -> Result<u64, Outcome> {
         if is_invalid(payment) {
-            return Outcome::Invalid;
+            return Err(Outcome::Invalid);
         }
-        if payment.expires_at_ms() < chain_time_ms {
-            return Outcome::Expired;
+        if payment.expires_at_ms() < time_ms {
+            return Err(Outcome::Expired);
         }
-        if payment.expires_at_ms() - chain_time_ms > self.max_payment_lifetime_ms {
-            return Outcome::LifetimeTooLong;
+        if payment.expires_at_ms() - time_ms > self.max_payment_lifetime_ms {
+            return Err(Outcome::LifetimeTooLong);
         }
-        let (is_authorized, (mut fee, debit)) =
-            (self.is_authorized(payment), self.compute_cost(payment));
-        let Some(account) = self.accounts.get_mut(&payment.sender()) else {
-            return Outcome::UnknownSender;
+        let (sender, kind) = (payment.sender(), payment.action_kind());
+        let (account, delegations) = (self.get_account(&sender), self.get_delegations(&sender));
+        let delegate = action.and_then(find_delegate);
+        let next_sequence = match delegate {
+            Some(delegate) => {
+                let controllers = self.money.controllers.as_ref();
+                delegations.authorize_delegate(delegate, payment, controllers, time_ms)
+            }
+            None if !self.is_authorized(payment) => None,
+            None if !payment.uses_key_sequence() => Some(account.next_sequence),
+            None => (kind == ActionKind::SetKeys || account.next_sequence == u64::MAX)
+                .then(|| self.key_changes.get(&sender).map_or(0, |[next, _]| *next)),
         };
-        let is_key_change = payment.action_kind() == ActionKind::SetKeys;
-        let may_use_counter =
-            !payment.uses_key_sequence() || is_key_change || account.next_sequence == u64::MAX;
-        if !is_authorized || !may_use_counter {
-            return Outcome::Unauthorized;
+        let opens_account = kind == ActionKind::Freeze && next_sequence == Some(payment.sequence());
+        if !opens_account && !self.accounts.contains_key(&sender) {
+            return Err(Outcome::UnknownSender);
         }
-        let key_changes = (payment.uses_key_sequence()).then(|| {
-            self.key_changes
-                .get(&payment.sender())
-                .copied()
-                .unwrap_or_default()
-        });
-        let next_sequence = key_changes.map_or(account.next_sequence, |[next, _]| next);
+        let next_sequence = next_sequence.ok_or(Outcome::Unauthorized)?;
+        if delegations.is_frozen()
+            && delegate != Some(Delegate::Controllers)
+            && kind != ActionKind::Void
+            && !self.revokes_grant(&sender, action, time_ms)
+        {
+            return Err(Outcome::Frozen);
+        }
         if payment.sequence() < next_sequence {
-            return Outcome::StaleSequence;
+            return Err(Outcome::StaleSequence);
         }
         if payment.sequence() > next_sequence && !payment.allow_gaps() {
-            return Outcome::SequenceGap;
+            return Err(Outcome::SequenceGap);
         }
+        Ok(next_sequence)
+    }
+
+    fn revokes_grant(&self, sender: &Address, action: Option<&Action>, time_ms: u64) -> bool {
+        matches!(action, Some(Action::Revoke { key }) if self.get_delegations(sender).has_active_grant(key, time_ms))
+    }
+
+    fn is_fee_too_high(&self, payment: &SignedPayment, fee: u128) -> bool {
         let earliest_sending_ms =
             (payment.expires_at_ms()).saturating_sub(self.max_payment_lifetime_ms);
         let was_far_lower = |&(old_fee, replaced_at_ms): &(u64, u64)| {
             earliest_sending_ms < replaced_at_ms
                 && u128::from(old_fee.max(1)) * 10 < self.fee.into()
         };
-        let is_fee_too_high = match payment.max_fee() {
+        match payment.max_fee() {
             Some(max_fee) => fee > max_fee.into(),
             None => fee > 0 && self.old_fees.iter().any(was_far_lower),
-        };
-        if is_fee_too_high {
-            return Outcome::FeeTooHigh;
         }
-        self.charge.sequence_count = payment.sequence() - next_sequence + 1;
-        if let Some([_, payment_sequence]) = key_changes {
-            if is_key_change && account.next_sequence != payment_sequence {
-                fee = fee.min(account.balance.into());
-            }
-            let payment_sequence = u64::from(is_key_change) * account.next_sequence;
-            let counters = [payment.sequence() + 1, payment_sequence];
-            self.key_changes.insert(payment.sender(), counters);
-            (self.key_sequence_owners).insert(payment.sequence_owner(), payment.sender());
-        } else {
-            account.next_sequence = payment.sequence() + 1;
-        }
-        let debit = debit.filter(|debit| debit + fee <= u128::from(account.balance));
-        self.charge.fee = fee.min(account.balance.into()) as u64;
-        account.balance -= self.charge.fee;
-        self.fees = self.fees.saturating_add(self.charge.fee);
-        let Some(debit) = debit else {
-            return Outcome::InsufficientFunds;
-        };
-        account.balance -= debit as u64;
-        self.apply_action(payment);
-        Outcome::Executed
     }
 
-    fn apply_action(&mut self, payment: &SignedPayment) {
-        let (sender, payment_id) = (payment.sender(), *payment.id());
-        self.emitted.extend(payment.recipients().map(|recipient| {
-            let (kind, amount) = (TransferKind::Credit, recipient.amount);
-            (
-                recipient.address,
-                Transfer {
-                    kind,
-                    hops: 0,
-                    payment_id,
-                    sender,
-                    amount,
-                },
-            )
-        }));
-        if payment.is_transfer() {
+    pub fn apply_payment(&mut self, payment: &SignedPayment, time_ms: u64) -> Outcome {
+        self.emitted.clear();
+        self.charge = Charge::default();
+        let action = (!payment.is_transfer()).then(|| payment.action());
+        let next_sequence = match self.check_payment(payment, action.as_ref(), time_ms) {
+            Ok(next_sequence) => next_sequence,
+            Err(outcome) => return outcome,
+        };
+        let (mut fee, debit) = self.compute_cost(payment);
+        if self.is_fee_too_high(payment, fee) {
+            return Outcome::FeeTooHigh;
+        }
+        let (sender, delegate) = (payment.sender(), action.as_ref().and_then(find_delegate));
+        if delegate == Some(Delegate::Controllers) {
+            self.create_account(sender, 0);
+        }
+        let (account, delegations) = (self.get_account(&sender), self.get_delegations(&sender));
+        let funds = match delegate {
+            Some(Delegate::Payee(_) | Delegate::Controllers) => account.balance.into(),
+            _ if delegations.is_frozen() => 0,
+            _ => u128::from(account.balance).saturating_sub(delegations.sum_holds(time_ms)),
+        };
+        let (limit, limit_outcome) =
+            (delegate.and_then(|delegate| delegations.find_limit(delegate, time_ms))).map_or(
+                (u128::MAX, Outcome::InsufficientFunds),
+                |(limit, outcome)| (limit.into(), outcome),
+            );
+        let is_key_change = payment.action_kind() == ActionKind::SetKeys;
+        let follows_payment =
+            || account.next_sequence != self.key_changes.get(&sender).map_or(0, |[_, last]| *last);
+        if (is_key_change && payment.uses_key_sequence() && follows_payment())
+            || self.revokes_grant(&sender, action.as_ref(), time_ms)
+        {
+            fee = fee.min(funds);
+        }
+        let held_amount = match &action {
+            Some(Action::Authorize(terms)) => terms.amount.into(),
+            _ => 0,
+        };
+        let result = match debit {
+            Some(debit) if debit + fee > limit => Err(limit_outcome),
+            Some(debit) if debit + fee + held_amount <= funds => (action
+                .map_or(Ok(()), |action| self.apply_action(payment, action, time_ms)))
+            .map(|()| debit as u64),
+            _ => Err(Outcome::InsufficientFunds),
+        };
+        self.charge = Charge {
+            sequence_count: payment.sequence() - next_sequence + 1,
+            fee: fee.min(funds).min(limit) as u64,
+        };
+        self.charge_payment(
+            payment,
+            delegate,
+            self.charge.fee + result.unwrap_or(0),
+            time_ms,
+        );
+        let create_credit = |amount| Transfer {
+            kind: TransferKind::Credit,
+            hops: 0,
+            payment_id: *payment.id(),
+            sender,
+            amount,
+        };
+        let credits = payment.recipients().filter(|_| result.is_ok());
+        (self.emitted).extend(credits.map(|credit| (credit.address, create_credit(credit.amount))));
+        result.err().unwrap_or(Outcome::Executed)
+    }
+
+    /// Takes `amount`, and uses the sequence number of `payment`.
+    fn charge_payment(
+        &mut self,
+        payment: &SignedPayment,
+        delegate: Option<Delegate>,
+        amount: u64,
+        time_ms: u64,
+    ) {
+        let (sender, next_sequence) = (payment.sender(), payment.sequence() + 1);
+        let account = (self.accounts.get_mut(&sender)).expect("the payment was checked");
+        account.balance -= amount;
+        self.fees = self.fees.saturating_add(self.charge.fee);
+        if let Some(delegate) = delegate {
+            let delegations = self.delegations.entry(sender).or_default();
+            delegations.charge_delegate(delegate, next_sequence, amount, time_ms);
+            if delegations.is_empty() {
+                self.delegations.remove(&sender);
+            }
+        } else if payment.uses_key_sequence() {
+            let is_key_change = payment.action_kind() == ActionKind::SetKeys;
+            let payment_sequence = u64::from(is_key_change) * account.next_sequence;
+            (self.key_changes).insert(sender, [next_sequence, payment_sequence]);
+        } else {
+            account.next_sequence = next_sequence;
             return;
         }
-        let rule = self.rules.entry(sender).or_default();
-        match payment.action() {
-            Action::Close => rule.is_closed = true,
+        (self.named_sequences).insert(payment.sequence_owner(), next_sequence);
+    }
+
+    fn apply_action(
+        &mut self,
+        payment: &SignedPayment,
+        action: Action,
+        time_ms: u64,
+    ) -> Result<(), Outcome> {
+        let (sender, id) = (payment.sender(), *payment.id());
+        let clock = Clock {
+            time_ms,
+            lifetime_ms: self.max_payment_lifetime_ms,
+        };
+        let delegations = self.delegations.entry(sender).or_default();
+        match action {
+            Action::Close => self.rules.entry(sender).or_default().is_closed = true,
             Action::SetForwarding {
                 target,
                 share_basis_points,
             } => {
-                *rule = CreditRule {
-                    target,
-                    share_basis_points,
-                    ..*rule
-                };
+                let rule = self.rules.entry(sender).or_default();
+                (rule.target, rule.share_basis_points) = (target, share_basis_points);
             }
-            Action::SetKeys(key_set) => _ = self.key_sets.insert(sender, key_set),
+            Action::SetKeys(key_set) => {
+                if payment.uses_key_sequence() {
+                    delegations.revoke_grants(None, time_ms);
+                }
+                self.key_sets.insert(sender, key_set);
+            }
             Action::Mint(recipient) => self.add_issuance(sender, recipient.amount, 0),
             Action::Burn(amount) => self.add_issuance(sender, 0, amount),
-            Action::Transfers(_) => {}
+            Action::Authorize(terms) => delegations.add_hold(id, terms, clock)?,
+            Action::Grant(terms) => delegations.add_grant(id, terms, clock)?,
+            Action::Revoke { key } if !delegations.has_active_grant(&key, time_ms) => {
+                return Err(Outcome::NoActiveGrant);
+            }
+            Action::Revoke { key } => delegations.revoke_grants(Some(key), time_ms),
+            Action::Freeze => delegations.set_freeze(Some(payment), time_ms),
+            Action::Unfreeze => delegations.set_freeze(None, time_ms),
+            Action::Transfers(_)
+            | Action::Capture { .. }
+            | Action::Void { .. }
+            | Action::Refund { .. }
+            | Action::GrantedTransfers { .. }
+            | Action::Seize(_) => {}
         }
+        Ok(())
     }
 
     /// Returns `None` if the fee pool bounces `transfer`.
@@ -450,7 +577,12 @@ impl Ledger {
         Some(Outcome::Forwarded)
     }
 
-    pub fn apply_transfer(&mut self, receiver: Address, transfer: &Transfer) -> Outcome {
+    pub fn apply_transfer(
+        &mut self,
+        receiver: Address,
+        transfer: &Transfer,
+        time_ms: u64,
+    ) -> Outcome {
         self.emitted.clear();
         self.charge = Charge::default();
         let is_fee_pool = receiver == self.fee_pool;
@@ -483,7 +615,12 @@ impl Ledger {
             return Outcome::Bounced;
         }
         let mut share = 0;
-        if rule.share_basis_points > 0 && transfer.hops < MAX_FORWARD_HOPS {
+        let mut reserve = u128::from(self.fee);
+        if rule.share_basis_points > 0
+            && transfer.hops < MAX_FORWARD_HOPS
+            && !self.get_delegations(&receiver).is_frozen()
+        {
+            reserve += self.get_delegations(&receiver).sum_holds(time_ms);
             let scaled_share = u128::from(transfer.amount) * u128::from(rule.share_basis_points);
             share = (scaled_share / u128::from(FULL_SHARE_BASIS_POINTS)) as u64;
         }
@@ -493,7 +630,7 @@ impl Ledger {
             ..Account::default()
         });
         let total = account.balance.saturating_add(transfer.amount);
-        share = share.min(total.saturating_sub(self.fee));
+        share = share.min(u128::from(total).saturating_sub(reserve) as u64);
         // Only a message that was never emitted can overflow, and that is reported separately.
         account.balance = account.balance.saturating_add(transfer.amount - share);
         if share == 0 {

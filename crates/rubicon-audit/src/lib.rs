@@ -10,6 +10,7 @@
 mod answers;
 mod audit;
 mod bounces;
+mod delegation;
 mod entry;
 mod ledger;
 mod outbox;

@@ -161,6 +161,11 @@ impl Client {
                     let part = self.ask_trace(*shards, servers, &request).await?;
                     trace.entries.extend(part.entries);
                     trace.pending.extend(part.pending);
+                    for entry in part.related_entries {
+                        if !trace.related_entries.contains(&entry) {
+                            trace.related_entries.push(entry);
+                        }
+                    }
                 }
             }
             if trace.entries.len() == entry_count {

@@ -20,6 +20,7 @@ mod checkpoint;
 mod client;
 mod clock;
 mod collators;
+mod delegation;
 mod epochs;
 pub mod evidence;
 mod export;
@@ -49,6 +50,7 @@ mod subscription;
 pub use bytes::Bytes;
 pub use checkpoint::Checkpoint;
 pub use client::{Client, DEFAULT_API_URL};
+pub use delegation::{check_delegation, select_grant};
 pub use evidence::{ClaimedBlock, ProofError, ProvedAccount, Verifier};
 pub use external::{EncodedExternal, ProvedOutcome};
 pub use feed::{AccountSet, FeedRequest, MAX_FEED_ACCOUNTS};
@@ -68,6 +70,7 @@ pub use rubicon_types::{
     AccountState, Address, BaseConfig, CreditSet, DecodeError, EpochConfig, Genesis, Hash, Header,
     OutcomeLeaf, PublicKey, SecretKey, ShardId, Signature,
 };
+pub use sequences::use_payment_sequence;
 pub use stream::{
     PaymentSender, Predecessors, Reservation, ResultReceiver, SendQueue, StreamOptions, Submission,
 };

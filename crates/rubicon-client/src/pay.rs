@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use rubicon_ledger::{AccountSigner, Action, Recipient, SignedPayment};
+use rubicon_ledger::{AccountSigner, Action, Counter, Recipient, SignedPayment};
 use rubicon_types::{Address, SecretKey};
 use tonic::Code;
 
@@ -23,6 +23,8 @@ pub struct PayOptions {
     /// How long to try. A payment expires after half to three quarters of this, so that the
     /// result is final unless the chain is down.
     pub timeout: Duration,
+    /// Whether [`Action::SetKeys`] takes an ordinary sequence number, and so leaves the grants active.
+    pub keeps_grants: bool,
 }
 
 impl Default for PayOptions {
@@ -32,6 +34,7 @@ impl Default for PayOptions {
             max_fee: None,
             wait_level: WaitLevel::Settled,
             timeout: Duration::from_secs(60),
+            keeps_grants: false,
         }
     }
 }
@@ -62,7 +65,8 @@ impl Client {
     }
 
     /// Signs `action` with the account's next sequence number, sends it and waits for the result.
-    /// `signer` can be a `&SecretKey`.
+    /// `signer` can be a `&SecretKey`. For a capture, a void or a controller's order, it has the affected account
+    /// and the other party's keys. Transfers and refunds of a granted key run under its grant.
     ///
     /// Concurrent calls for one account, on this client and its clones, get consecutive numbers.
     /// If another payment takes or skips the number, a replacement is signed, but only after
@@ -97,7 +101,7 @@ impl Client {
                 let request_time = tokio::time::Instant::now();
                 let mut allocator = shared_allocator.lock().await;
                 let mut content = allocator
-                    .allocate_content(self, signer.address(), action.clone(), request_time)
+                    .allocate_content(self, &signer, action.clone(), options, request_time)
                     .await?;
                 content.reference.clone_from(&reference);
                 content.max_fee = options.max_fee.or(content.max_fee);
@@ -129,7 +133,9 @@ impl Client {
             let result = self
                 .submit_until_final(&payment, options.wait_level, timeout)
                 .await;
+            // Another capture or void has ended the hold.
             if result.status() != PaymentStatus::Superseded
+                || matches!(payment.counter(), Counter::Hold(_))
                 || tokio::time::Instant::now() >= deadline
             {
                 return Ok(SentPayment { payment, result });

@@ -34,6 +34,10 @@ impl Client {
             exists: account.is_some(),
             balance: account.map_or(0, |account| account.balance),
             next_sequence: account.map_or(0, |account| account.next_sequence),
+            available: account.map_or(0, |account| {
+                account.compute_available(proved.block.chain_time_ms)
+            }),
+            is_frozen: account.is_some_and(|account| account.is_frozen()),
             is_closed: account.is_some_and(|account| account.is_closed()),
             account: account.map(|_| response.account).unwrap_or_default(),
             shard: proved.block.shard.into(),

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_ledger::{SignedPayment, verify_payments};
+use rubicon_ledger::{Counter, SignedPayment, verify_payments};
 use rubicon_types::{Address, Hash, ShardId, ShardSet, decode, encode};
 use tokio::time::{sleep, timeout};
 
@@ -39,7 +39,7 @@ pub(crate) struct Decision {
 
 pub(crate) enum Lookup {
     Decided(Box<Decision>),
-    /// `PENDING`, `PRUNED` or `UNKNOWN`.
+    /// `PENDING`, `PRUNED` or `UNKNOWN`; or `REFUSED`, for a hold or grant that nobody knows.
     Undecided(PaymentResult),
 }
 
@@ -50,6 +50,8 @@ enum Report {
     Outdated,
     Unknown,
     HistoryUnavailable,
+    /// The sender does not store the payment's hold or grant, and no indexed block decides the payment.
+    UnknownCounter,
     Pruned,
     /// A final status.
     Unproved,
@@ -66,6 +68,7 @@ impl Report {
         match (result.status(), result.reason()) {
             (PaymentStatus::Pending, _) => Self::Pending,
             (PaymentStatus::Pruned, _) => Self::Pruned,
+            (PaymentStatus::Refused, Reason::NotPermitted) => Self::UnknownCounter,
             (_, Reason::HistoryUnavailable) => Self::HistoryUnavailable,
             (status, reason) if status.is_final() || reason == Reason::Unavailable => {
                 Self::Unproved
@@ -78,6 +81,7 @@ impl Report {
         let (status, reason) = match self {
             Self::Unknown => (PaymentStatus::Unknown, Reason::None),
             Self::HistoryUnavailable => (PaymentStatus::Unknown, Reason::HistoryUnavailable),
+            Self::UnknownCounter => (PaymentStatus::Refused, Reason::NotPermitted),
             Self::Pruned => (PaymentStatus::Pruned, Reason::None),
             Self::Outdated | Self::Unproved => (PaymentStatus::Unknown, Reason::Unavailable),
             Self::Pending => (PaymentStatus::Pending, Reason::None),
@@ -90,11 +94,14 @@ impl Report {
     }
 
     /// Combines the collators' report with the indexers'. A collator that has the signed payment
-    /// (`has_payment`) says `Pruned` if an older block may decide it; by id it cannot tell.
-    fn add_history(self, history: Reports, has_payment: bool) -> Self {
+    /// says `Pruned` if an older block may decide it; by id it cannot tell.
+    fn add_history(self, history: Reports, payment: Option<&SignedPayment>) -> Self {
+        let counter = payment.map(SignedPayment::counter);
+        let is_deletable = matches!(counter, Some(Counter::Hold(_) | Counter::Grant(_)));
         match (self, history) {
+            (Self::Pruned, Ok(Self::Unknown)) if is_deletable => Self::UnknownCounter,
             (Self::Pending | Self::Unproved, _) => self,
-            (Self::Unknown, _) if has_payment => self,
+            (Self::Unknown, _) if payment.is_some() => self,
             (Self::Pruned, Err(error)) if error.code == Code::Unimplemented => self,
             (Self::Pruned, Ok(Self::Unknown)) | (_, Err(_)) => Self::HistoryUnavailable,
             (_, Ok(report)) => report,
@@ -144,6 +151,21 @@ impl Client {
         }
     }
 
+    /// The payment with `id`, which a final block must have executed.
+    pub async fn fetch_payment(&self, id: &Hash) -> Result<SignedPayment, ClientError> {
+        let locator = PaymentLocator {
+            id: id.0.to_vec().into(),
+            hint: None,
+        };
+        match self.look_up_payment(&locator).await? {
+            Lookup::Decided(decision) => Ok(decision.payment),
+            Lookup::Undecided(result) => Err(ClientError::new(
+                Code::NotFound,
+                format!("payment {id} is {}", result.status().to_name()),
+            )),
+        }
+    }
+
     /// Finds the evidence for a submission that a server did not refuse. Without any, the
     /// submission's result is `PRUNED` or `UNKNOWN`.
     pub(crate) async fn prove_submission(&self, payment: &SignedPayment) -> Lookup {
@@ -153,7 +175,11 @@ impl Client {
             loop {
                 let permit = self.get_call_limits(shard).lookups.acquire().await;
                 match self.look_up_payment(&locator).await {
-                    Ok(Lookup::Undecided(result)) if result.status() != PaymentStatus::Pruned => {}
+                    Ok(Lookup::Undecided(result))
+                        if !matches!(
+                            result.status(),
+                            PaymentStatus::Pruned | PaymentStatus::Refused
+                        ) => {}
                     Ok(lookup) => return lookup,
                     Err(error) => tracing::debug!(%shard, %error, "no evidence of a result"),
                 }
@@ -229,7 +255,7 @@ impl StatusQuery<'_> {
             Ok(indexers) => self.ask_servers(indexers, Some(shard), 0).await,
             Err(error) => Err(Err(error)),
         };
-        history.map_err(|history| Ok(recent?.add_history(history, self.payment.is_some())))
+        history.map_err(|history| Ok(recent?.add_history(history, self.payment.as_ref())))
     }
 
     /// Asks the indexers first, which saves a call to every shard.
@@ -253,7 +279,7 @@ impl StatusQuery<'_> {
             Some(reports) => reports,
             None => ask_indexers.await,
         };
-        history.map_err(|history| Ok(recent?.add_history(history, false)))
+        history.map_err(|history| Ok(recent?.add_history(history, None)))
     }
 
     /// Only a collator that has every block known to be final can tell that none has the payment.

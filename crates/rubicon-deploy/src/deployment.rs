@@ -172,19 +172,17 @@ impl Deployment {
         (0..count).map(create_key).collect()
     }
 
-    /// Writes `accounts/issuer.key` and returns its path, if the issuer is [`derive_account_key`] `index`.
-    pub fn create_issuer_key(&self, index: u64) -> Result<Option<PathBuf>> {
+    /// Writes [`derive_account_key`] `index` to `accounts/NAME.key` and returns that path, if the genesis has
+    /// that key as its issuer or as a controller.
+    pub fn create_role_key(&self, name: &str, index: u64) -> Result<Option<PathBuf>> {
         let OpeningAccounts { seed, .. } = files::read_json(&self.directory.join(OPENING_FILE))?;
-        let (key, issuer) = (
-            derive_account_key(seed, index),
-            self.genesis.config.money.issuer,
-        );
-        if issuer.is_none_or(|issuer| issuer.address != key.address()) {
+        let (key, money) = (derive_account_key(seed, index), &self.genesis.config.money);
+        let mut addresses = (money.issuer.iter().map(|issuer| &issuer.address))
+            .chain(money.controllers.iter().flat_map(|set| &set.keys));
+        if !addresses.any(|address| *address == key.address()) {
             return Ok(None);
         }
-        let path = self
-            .get_account_key_path(index)
-            .with_file_name("issuer.key");
+        let path = (self.get_account_key_path(index)).with_file_name(format!("{name}.key"));
         keys::store_key(&path, &key).map(|()| Some(path))
     }
 

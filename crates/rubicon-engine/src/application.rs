@@ -194,15 +194,16 @@ pub trait Application: Clone + Send + Sync + 'static {
         true
     }
 
-    /// Whether `_external` can change which keys may act for its sender. The mempool then holds the
-    /// sender's later externals, and has them checked again if it succeeds.
+    /// Whether `_external` can change which keys may act for its sender; see
+    /// [`list_affected_counters`](Self::list_affected_counters).
     fn changes_keys(_external: &ExternalOf<Self>) -> bool {
         false
     }
 
     /// The [counters](Executor::get_sequence_owner) of `_account` whose signers `external`, which
-    /// [changes keys](Self::changes_keys), may deauthorize. Unless it has the same counter, it overtakes
-    /// their waiting externals, and new ones are refused until it is final.
+    /// [changes keys](Self::changes_keys), may deauthorize. The mempool holds the later externals of its
+    /// own counter, and has them checked again if it succeeds. It overtakes the waiting externals of another
+    /// counter, and new ones are refused until it is final.
     fn list_affected_counters(
         _account: &AccountOf<Self>,
         external: &ExternalOf<Self>,
@@ -217,18 +218,21 @@ pub trait Application: Clone + Send + Sync + 'static {
     }
 
     /// Reads what admission needs from `account`, on which `external` runs, for the counter of `external`.
-    /// `_executor` has the latest configuration, which may name keys that act on other parties' accounts.
+    /// `None` if the sender does not exist, and `external` does not create it. `_executor` has the latest
+    /// configuration, which may name keys that act on other parties' accounts.
     #[inline]
     fn read_sender(
         _executor: &Self::Executor,
-        account: &AccountOf<Self>,
+        account: Option<&AccountOf<Self>>,
         external: &ExternalOf<Self>,
-    ) -> SenderStatus {
-        SenderStatus {
+        _chain_time_ms: u64,
+    ) -> Option<SenderStatus> {
+        account.map(|account| SenderStatus {
             next_sequence: Self::get_next_sequence(account, external),
             balance: Self::summarize_account(account).balance,
-            is_authorized: Self::is_authorized(account, external),
-        }
+            denial: (!Self::is_authorized(account, external)).then_some(SenderDenial::WrongSigners),
+            shared_balance: None,
+        })
     }
 
     /// What the outcome code of an external means. It is also called with the engine's own codes.
@@ -329,9 +333,30 @@ pub struct SenderStatus {
     pub next_sequence: u64,
     /// The amount that covers [`Debit`]s.
     pub balance: u64,
-    /// Whether the keys that signed the external may act for the account. If not, admission refuses
-    /// it, so that it cannot hold one of the account's sequence numbers.
-    pub is_authorized: bool,
+    /// Why the external may not run. Admission then refuses it, so that it cannot hold a sequence number.
+    pub denial: Option<SenderDenial>,
+    /// Present if other counters of the account spend the same money.
+    pub shared_balance: Option<SharedBalance>,
+}
+
+/// Why an external may not run on its sender's account now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SenderDenial {
+    /// The keys that signed it may not act for the account.
+    WrongSigners,
+    /// They may, but not in this way.
+    OutOfScope,
+    /// The account's debits are stopped.
+    Frozen,
+}
+
+/// The money that several counters of one account spend.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct SharedBalance {
+    /// The amount that covers the [`Debit`]s of all those counters.
+    pub balance: u64,
+    /// The highest [`Debit::total`] that can ever succeed under the external's counter.
+    pub max_debit: u64,
 }
 
 /// What an external's outcome means for its sequence number.

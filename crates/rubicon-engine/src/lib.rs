@@ -30,7 +30,8 @@ mod workers;
 
 pub use application::{
     AccountOf, AccountSummary, Application, Debit, EngineOf, ExternalOf, ExternalSummary,
-    HintedExternals, OutcomeClass, RuleViolation, SenderStatus, create_revised_engine,
+    HintedExternals, OutcomeClass, RuleViolation, SenderDenial, SenderStatus, SharedBalance,
+    create_revised_engine,
 };
 pub use block::{Block, BlockInputs, Credit};
 pub use builder::{BuildStatus, QueueInputs};

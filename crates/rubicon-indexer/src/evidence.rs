@@ -122,7 +122,7 @@ impl Reader<'_> {
             None => PaymentStatus::Pruned,
         });
         if verdict == Some(Verdict::Failed) {
-            result.set_reason(Reason::InsufficientFunds);
+            result.set_reason(Reason::from_failure(leaf.outcome));
         }
         if leaf.id == query.id {
             (result.fee, result.logical_time) = (execution.row.charge.fee, leaf.lt);

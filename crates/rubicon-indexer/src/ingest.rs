@@ -2,7 +2,7 @@
 
 use borsh::BorshSerialize;
 use rubicon_api::{executed_entry::get_charge, proto::EntryKind};
-use rubicon_ledger::{Counter, ExecutedMessage, Outcome, Transfer};
+use rubicon_ledger::{Action, ActionKind, Counter, ExecutedMessage, Outcome, Transfer};
 use rubicon_types::{
     Address, BlockTrace, Message, QueueKey, SourceBlock, TraceEvent, TracedMessage, TracedSource,
     encode,
@@ -187,6 +187,11 @@ impl BlockWriter<'_, '_> {
                 self.add_account_row(AccountIndex::Counter(counter), self.get_location(), row);
             } else {
                 self.slot.next_sequence = next_sequence;
+            }
+            if (payment.action_kind(), outcome) == (ActionKind::Refund, Outcome::Executed)
+                && let Action::Refund { payment_id, .. } = payment.action()
+            {
+                self.add_account_row(AccountIndex::Refunds(&payment_id), self.get_location(), ());
             }
             let value = encode_short(&(header.shard, self.get_location()));
             self.index_rows

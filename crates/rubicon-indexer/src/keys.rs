@@ -9,7 +9,9 @@
 //!           5 shard:u8 H(account reference) location    empty
 //!           6 shard:u8 H(account) location              the balance before the location
 //!           7 shard:u8 H(account) location              SlotRow of one key change
+//!           7 shard:u8 H(counter) location              SlotRow of one payment under another named counter
 //!           8 id[..16]                                  ReferenceRow
+//!           9 shard:u8 H(account id) location           empty: a refund of the payment
 //!           254                                         the master height up to which those rows are complete
 //!           255                                         GapDetails Vec<ApprovedEpochStart>
 //! content   master_height:u64                           FinalityProof
@@ -81,6 +83,8 @@ pub(crate) enum AccountIndex<'a> {
     Counter(Counter),
     Reference(&'a [u8]),
     Balances,
+    /// The account's executed refunds of the payment with this id.
+    Refunds(&'a Hash),
 }
 
 /// The start of the keys of `index` for `account`, which is in `shard`.
@@ -94,6 +98,16 @@ pub(crate) fn encode_account_prefix(
         AccountIndex::CreditSlots => (3, blake3::keyed_hash(&salt.0, &account.0)),
         AccountIndex::Counter(Counter::Payments) => (4, blake3::keyed_hash(&salt.0, &account.0)),
         AccountIndex::Counter(Counter::Keys) => (7, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::Counter(
+            counter @ (Counter::Hold(_) | Counter::Grant(_) | Counter::Control),
+        ) => (
+            7,
+            blake3::keyed_hash(&salt.0, &counter.derive_address(*account).0),
+        ),
+        AccountIndex::Refunds(id) => (
+            9,
+            blake3::keyed_hash(&salt.0, [account.0, id.0].as_flattened()),
+        ),
         AccountIndex::Reference(reference) => (
             5,
             blake3::keyed_hash(&salt.0, &[&account.0, reference].concat()),

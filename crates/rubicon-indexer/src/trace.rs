@@ -1,13 +1,13 @@
 //! Follows a payment through every credit, forward and bounce in the indexed shards.
 
-use std::ops::Range;
+use std::{collections::HashSet, ops::Range};
 
 use bytes::Bytes;
 use rubicon_api::{
     Code, parse_field,
-    proto::{PaymentTrace, PendingMessage},
+    proto::{EntryKind, PaymentTrace, PendingMessage},
 };
-use rubicon_ledger::{MAX_TRANSFERS, list_credits};
+use rubicon_ledger::{ActionKind, Counter, MAX_TRANSFERS, list_credits};
 use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
 const SLOTS_BEFORE_BISECTION: usize = 8;
 /// The most slots that one trace searches in order after its bisections.
 const MAX_SEARCHED_SLOTS: usize = 16_384;
+const MAX_RELATED_ENTRIES: usize = 1000;
 
 #[derive(PartialEq, Eq)]
 enum SlotSearch {
@@ -56,6 +57,10 @@ impl Reader<'_> {
             ..0,
             (self.read_entry(&debit.payment.sender(), debit.location)?).map(|(entry, _)| entry),
         );
+        if debit.payment.action_kind() == ActionKind::Authorize {
+            let index = AccountIndex::Counter(Counter::Hold(id));
+            self.add_related_entries::<SlotRow>(&mut trace, &debit.payment.sender(), index)?;
+        }
         let query = StatusQuery {
             id,
             payment: None,
@@ -76,6 +81,7 @@ impl Reader<'_> {
             return Err(IndexerError::new_request(Code::InvalidArgument, message));
         }
         let (mut trace, mut slot_budget) = (PaymentTrace::default(), MAX_SEARCHED_SLOTS);
+        let mut recipients = HashSet::new();
         while let Some(message) = messages.pop() {
             let account = Address(parse_field("account", &message.account)?);
             let emission = Emission {
@@ -88,6 +94,14 @@ impl Reader<'_> {
                 continue;
             };
             let entry = self.read_entry(&account, location)?;
+            // Anyone can name a payment in a refund, so only those of its recipients are listed.
+            if let Some((entry, _)) = &entry
+                && entry.kind() == EntryKind::Credit
+                && recipients.insert(account)
+            {
+                let id = Hash(parse_field("payment_id", &entry.payment_id)?);
+                self.add_related_entries::<()>(&mut trace, &account, AccountIndex::Refunds(&id))?;
+            }
             trace.entries.extend(entry.map(|(entry, _)| entry));
             let (block, executed) = self.read_message(self.get_shard(&account), location)?;
             if let MessageBody::Transfer(transfer) = executed.body
@@ -101,6 +115,23 @@ impl Reader<'_> {
             .sort_by_key(|entry| (entry.logical_time, entry.shard));
         trace.is_complete = trace.pending.is_empty();
         Ok(trace)
+    }
+
+    /// Adds the entry of each row of `index`, whose values have the type `T`.
+    fn add_related_entries<T: borsh::BorshDeserialize + 'static>(
+        &mut self,
+        trace: &mut PaymentTrace,
+        account: &Address,
+        index: AccountIndex<'_>,
+    ) -> Result<()> {
+        let locations = self.tip.get_shard(self.get_shard(account))?.get_locations();
+        let prefix = self.encode_prefix(index, account);
+        let rows = self.list_rows::<T>(&prefix, locations, Order::OldestFirst);
+        for row in rows.take(MAX_RELATED_ENTRIES - trace.related_entries.len()) {
+            let entry = self.read_entry(account, row?.0)?;
+            trace.related_entries.extend(entry.map(|(entry, _)| entry));
+        }
+        Ok(())
     }
 
     /// Where `account` executed the message `emission`, unless it has not or its shard is not indexed.

@@ -13,7 +13,7 @@ use crate::{
 /// The state of a payments account.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Account {
-    /// The spendable amount.
+    /// The account's money, including what [holds](Self::compute_available) reserve.
     pub balance: u64,
     /// The lowest sequence number that a payment of this account may have.
     pub next_sequence: u64,

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use rubicon_engine::{
-    AccountSummary, Application, Debit, OutcomeClass, RuleViolation, SenderStatus,
+    AccountSummary, Application, Debit, OutcomeClass, RuleViolation, SenderDenial, SenderStatus,
+    SharedBalance,
 };
 use rubicon_types::{Address, DecodeError, EpochConfig, Hash, ReplacedFee, Slice};
 
 use crate::{
-    Account, Outcome, Payments, PaymentsBlock, RuleError, SignedPayment, codec, decode_payments,
-    verify_payments, verify_payments_with_library,
+    Account, ActionKind, Counter, Denial, Outcome, Payments, PaymentsBlock, RuleError,
+    SignedPayment, codec, decode_payments, verify_payments, verify_payments_with_library,
 };
 
 /// The part of [`DEBIT_WORK`](crate::DEBIT_WORK) that hashes, sorts and stores the credit. The rest lets
@@ -133,9 +134,16 @@ impl Application for PaymentsApplication {
     #[inline]
     fn compute_debit(executor: &Payments, payment: &SignedPayment) -> Debit {
         let fee = executor.compute_fee(payment).unwrap_or(u64::MAX);
+        let amount = match payment.counter() {
+            Counter::Payments | Counter::Keys | Counter::Grant(_) => {
+                (payment.sum_debits()).map_or(u64::MAX, |debits| debits + payment.get_held_amount())
+            }
+            // These take no money that another waiting payment could use, and owe no fee if they fail.
+            Counter::Hold(_) | Counter::Control => 0,
+        };
         Debit {
             fee,
-            total: fee.saturating_add(payment.sum_debits().unwrap_or(u64::MAX)),
+            total: fee.saturating_add(amount),
         }
     }
 
@@ -151,17 +159,15 @@ impl Application for PaymentsApplication {
 
     #[inline]
     fn read_sender(
-        _executor: &Payments,
-        account: &Account,
+        executor: &Payments,
+        account: Option<&Account>,
         payment: &SignedPayment,
-    ) -> SenderStatus {
-        SenderStatus {
-            next_sequence: account.get_next_sequence(payment),
-            balance: match account.can_underpay_fee(payment) {
-                true => u64::MAX,
-                false => account.balance,
-            },
-            is_authorized: Self::is_authorized(account, payment),
+        chain_time_ms: u64,
+    ) -> Option<SenderStatus> {
+        match account {
+            Some(account) => Some(read_account(executor, account, payment, chain_time_ms)),
+            None => (executor.opens_sender(payment))
+                .then(|| read_account(executor, &Account::default(), payment, chain_time_ms)),
         }
     }
 
@@ -175,13 +181,16 @@ impl Application for PaymentsApplication {
     }
 
     #[inline]
-    fn is_authorized(account: &Account, payment: &SignedPayment) -> bool {
-        account.authorizes_payment(payment)
+    fn changes_keys(payment: &SignedPayment) -> bool {
+        matches!(
+            payment.action_kind(),
+            ActionKind::SetKeys | ActionKind::Grant | ActionKind::Revoke | ActionKind::Freeze
+        )
     }
 
-    #[inline]
-    fn changes_keys(payment: &SignedPayment) -> bool {
-        payment.changes_keys()
+    fn list_affected_counters(account: &Account, payment: &SignedPayment) -> Vec<Address> {
+        let counters = account.list_affected_counters(payment).into_iter();
+        (counters.map(|counter| counter.derive_address(payment.sender()))).collect()
     }
 
     #[inline]
@@ -197,4 +206,49 @@ impl Application for PaymentsApplication {
             _ => OutcomeClass::Skipped,
         }
     }
+}
+
+#[inline]
+fn read_account(
+    executor: &Payments,
+    account: &Account,
+    payment: &SignedPayment,
+    chain_time_ms: u64,
+) -> SenderStatus {
+    let permission = account.check_permission(payment, &executor.controllers, chain_time_ms);
+    let spendable = account.compute_spendable(payment, chain_time_ms);
+    let can_underpay_fee = account.can_underpay_fee(payment, chain_time_ms);
+    SenderStatus {
+        next_sequence: account.get_next_sequence(payment),
+        balance: match can_underpay_fee {
+            true => spendable.max(executor.fee),
+            false => spendable,
+        },
+        denial: permission.err().map(|denial| match denial {
+            Denial::WrongSigners => SenderDenial::WrongSigners,
+            Denial::OutOfScope => SenderDenial::OutOfScope,
+            Denial::Frozen => SenderDenial::Frozen,
+        }),
+        shared_balance: (account.has_grants() && !can_underpay_fee)
+            .then(|| read_shared_balance(account, payment.counter(), chain_time_ms))
+            .flatten(),
+    }
+}
+
+/// The balance that `counter` shares with the other counters of `account`, which has grants.
+#[inline(never)]
+fn read_shared_balance(
+    account: &Account,
+    counter: Counter,
+    chain_time_ms: u64,
+) -> Option<SharedBalance> {
+    let max_debit = match counter {
+        Counter::Payments => u64::MAX,
+        Counter::Grant(id) => account.find_grant(&id, chain_time_ms)?.scope.limit,
+        Counter::Keys | Counter::Hold(_) | Counter::Control => return None,
+    };
+    Some(SharedBalance {
+        balance: account.compute_available(chain_time_ms),
+        max_debit,
+    })
 }

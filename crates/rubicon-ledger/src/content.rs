@@ -3,12 +3,12 @@
 use rubicon_types::{Address, ByteReader, DecodeError, EpochConfig, Hash, SecretKey, Signature};
 
 use crate::{
-    Action, MAX_REFERENCE_BYTES, PAYMENT_NAMESPACE, SignedPayment,
+    Action, Counter, MAX_REFERENCE_BYTES, PAYMENT_NAMESPACE, SignedPayment,
     action::{RECIPIENT_BYTES, validate_action},
     keys::{read_keys, write_keys},
     payment::{
-        ALLOW_GAPS, HAS_MAX_FEE, HAS_NONCE, HAS_SIGNERS, REFERENCE_OFFSET, SIGNATURE_BYTES,
-        USES_KEY_SEQUENCE, VERSION,
+        ALLOW_GAPS, HAS_MAX_FEE, HAS_NAMED_COUNTER, HAS_NONCE, HAS_SIGNERS, REFERENCE_OFFSET,
+        SIGNATURE_BYTES, VERSION,
     },
 };
 
@@ -19,29 +19,22 @@ impl Action {
     /// The default of [`PaymentContent::max_fee`] under `config`, which must be the one in force: twice
     /// the fee of this action.
     pub fn compute_default_max_fee(&self, config: &EpochConfig) -> u64 {
-        let fee_count = if let Self::Transfers(recipients) = self {
-            recipients.len() as u64
-        } else {
-            1
-        };
-        config
-            .fee
-            .saturating_mul(fee_count * DEFAULT_MAX_FEE_FACTOR)
+        (config.fee).saturating_mul(self.count_fees() * DEFAULT_MAX_FEE_FACTOR)
     }
 }
 
 /// The signed fields of a payment.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct PaymentContent {
-    /// The paying account.
+    /// The account on which the payment runs.
     pub sender: Address,
     /// The sender's next sequence number; an account starts at 0. Must be below `u64::MAX`.
     pub sequence: u64,
     /// Whether any sequence number from the sender's next upwards is accepted.
     pub allow_gaps: bool,
-    /// Whether `sequence` belongs to a named [`Counter`](crate::Counter). So far that is always the sender's
-    /// [`next_key_sequence`](crate::Account::next_key_sequence), which requires [`Action::SetKeys`] or an account with
-    /// [no sequence numbers left](crate::Account::has_exhausted_sequences). It excludes `allow_gaps`.
+    /// Whether `sequence` is the sender's [`next_key_sequence`](crate::Account::next_key_sequence), which requires
+    /// [`Action::SetKeys`] or an account with [no sequence numbers left](crate::Account::has_exhausted_sequences).
+    /// It excludes `allow_gaps`. A [delegated](Action::get_delegated_counter) action selects its own counter.
     pub uses_key_sequence: bool,
     /// The highest total fee at which the payment may execute.
     pub max_fee: Option<u64>,
@@ -71,6 +64,14 @@ impl PaymentContent {
             reference: Vec::new(),
             action,
         }
+    }
+
+    /// The counter to which `sequence` belongs.
+    pub fn get_counter(&self) -> Counter {
+        (self.action.get_delegated_counter()).unwrap_or(match self.uses_key_sequence {
+            true => Counter::Keys,
+            false => Counter::Payments,
+        })
     }
 
     /// Signs the content for the chain `chain_id`. Fails if a field is out of range.
@@ -129,7 +130,7 @@ impl PaymentContent {
         let flags = (u8::from(self.allow_gaps) * ALLOW_GAPS)
             | (u8::from(self.max_fee.is_some()) * HAS_MAX_FEE)
             | (u8::from(self.nonce.is_some()) * HAS_NONCE)
-            | (u8::from(self.uses_key_sequence) * USES_KEY_SEQUENCE);
+            | (u8::from(self.uses_key_sequence) * HAS_NAMED_COUNTER);
         bytes.extend([VERSION, flags]);
         bytes.extend(self.sender.0);
         bytes.extend(self.sequence.to_le_bytes());
@@ -143,7 +144,11 @@ impl PaymentContent {
         for value in [self.max_fee, self.nonce].into_iter().flatten() {
             bytes.extend(value.to_le_bytes());
         }
+        let action_offset = bytes.len();
         self.action.write_to(&mut bytes)?;
+        if validate_action(&mut ByteReader::new(&bytes[action_offset..]))?.is_some() {
+            bytes[1] |= HAS_NAMED_COUNTER;
+        }
         Ok(bytes)
     }
 }
@@ -163,10 +168,10 @@ pub(crate) fn validate_content<'a>(
         "payment flags",
         reader.read_u8()?,
         0,
-        ALLOW_GAPS | HAS_SIGNERS | HAS_MAX_FEE | USES_KEY_SEQUENCE | HAS_NONCE,
+        ALLOW_GAPS | HAS_SIGNERS | HAS_MAX_FEE | HAS_NAMED_COUNTER | HAS_NONCE,
     )?;
     let sender = reader.read_array::<32>()?;
-    check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
+    let sequence = check_range("sequence", reader.read_u64()?, 0, u64::MAX - 1)?;
     reader.read_u64()?;
     let reference_length = check_range(
         "reference length",
@@ -176,16 +181,32 @@ pub(crate) fn validate_content<'a>(
     )?;
     reader.read_bytes(reference_length)?;
     reader.read_bytes(count_optional_bytes(flags))?;
-    if flags & USES_KEY_SEQUENCE != 0 && flags & ALLOW_GAPS != 0 {
-        return Err(DecodeError(
-            "uses_key_sequence excludes allow_gaps".to_owned(),
-        ));
+    let delegated_counter = validate_action(reader)?;
+    if flags & HAS_NAMED_COUNTER != 0 || delegated_counter.is_some() {
+        validate_named_counter(delegated_counter.unwrap_or(Counter::Keys), flags, sequence)?;
     }
-    validate_action(reader)?;
     match flags & HAS_SIGNERS {
         0 => Ok(std::slice::from_ref(sender)),
         _ => read_keys(reader, "signer count"),
     }
+}
+
+#[cold]
+fn validate_named_counter(counter: Counter, flags: u8, sequence: u64) -> Result<(), DecodeError> {
+    let message = if flags & HAS_NAMED_COUNTER == 0 {
+        format!(
+            "payment flags is {flags}; a delegated action requires the flag {HAS_NAMED_COUNTER}"
+        )
+    } else if flags & ALLOW_GAPS != 0 && counter == Counter::Keys {
+        "uses_key_sequence excludes allow_gaps".to_owned()
+    } else if flags & ALLOW_GAPS != 0 && !counter.can_skip_sequences() {
+        "a capture, void, freeze, unfreeze or seizure excludes allow_gaps".to_owned()
+    } else if matches!(counter, Counter::Hold(_)) && sequence != 0 {
+        format!("sequence is {sequence}; expected 0 in a capture or void")
+    } else {
+        return Ok(());
+    };
+    Err(DecodeError(message))
 }
 
 #[inline]

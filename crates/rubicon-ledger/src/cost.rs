@@ -9,8 +9,9 @@ const EXTERNAL_RECORD_BYTES: u64 = 59;
 /// An outcome, and the change of a balance.
 const INTERNAL_RECORD_BYTES: u64 = 16;
 /// The edits of a payment of the least work: their count, a forwarding rule and a key counter. An action
-/// that stores more declares one unit of extra work for each 7 bytes.
+/// that stores more [declares the work](declare_storage_work).
 const MAX_EDIT_BYTES: u64 = 1 + (3 + 34) + (3 + 16);
+const BYTES_PER_WORK: u64 = 7;
 const DIGEST_EDIT_BYTES: u64 = 3 + 32;
 
 /// The most that payments and their credits add to a block, for their work on a chain with `execution_rounds`.
@@ -42,14 +43,13 @@ pub(crate) fn declare_cost(payment: &SignedPayment, execution_rounds: u32) -> (u
         false => 0,
     };
     let (credit_count, extra_work) = payment.encoded_action().declare_cost();
-    let work = DEBIT_WORK * (count_fees(credit_count) + signer_count) + extra_work;
+    let work = DEBIT_WORK * (credit_count.max(1) as u64 + signer_count) + extra_work;
     (work + u64::from(execution_rounds), credit_count)
 }
 
-/// A payment costs one fee per credit, and one if it has none.
-#[inline]
-pub(crate) fn count_fees(credit_count: usize) -> u64 {
-    credit_count.max(1) as u64
+/// The extra work of writing one extension of `value_bytes`.
+pub(crate) fn declare_storage_work(value_bytes: usize) -> u64 {
+    (3 + value_bytes as u64).div_ceil(BYTES_PER_WORK)
 }
 
 #[cfg(test)]

@@ -4,10 +4,10 @@ use rubicon_engine::{Cost, Executor, Outbox, SizeBounds, SlotContext};
 use rubicon_types::{Address, CREDIT_WORK, EpochConfig, Hash, Issuer, ReplacedFee};
 
 use crate::{
-    Account, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, OpeningRule, Outcome, SignedPayment,
-    Transfer, TransferKind,
+    Account, ActionKind, Controllers, FULL_SHARE_BASIS_POINTS, MAX_FORWARD_HOPS, OpeningRule,
+    Outcome, SignedPayment, Transfer, TransferKind,
     action::ActionContext,
-    cost::{count_fees, declare_cost, declare_work},
+    cost::{declare_cost, declare_work},
     extension::Digest,
     fee_pool::is_fee_pool,
 };
@@ -62,6 +62,8 @@ pub struct Payments {
     pub issuer: Option<Issuer>,
     /// The account to which the fee pools pay out.
     pub fee_account: Option<Address>,
+    /// The keys that freeze, unfreeze and seize.
+    pub controllers: Option<Controllers>,
 }
 
 impl Payments {
@@ -74,6 +76,7 @@ impl Payments {
             execution_rounds: config.execution_rounds,
             issuer: config.money.issuer,
             fee_account: config.money.fee_account,
+            controllers: config.money.controllers.as_ref().map(Controllers::from),
             opening_rule: OpeningRule {
                 free_account_count: config.free_account_count,
                 min_opening_amount: config.min_opening_amount,
@@ -120,7 +123,7 @@ impl Payments {
         if self.find_issuer(payment).is_some() && payment.changes_supply() {
             return Some(0);
         }
-        self.fee.checked_mul(count_fees(payment.recipients().len()))
+        self.fee.checked_mul(payment.encoded_action().count_fees())
     }
 
     /// The issuer, if it is the sender of `payment`.
@@ -138,17 +141,20 @@ impl Payments {
         if payment.check_rules().is_err() {
             return Outcome::Invalid;
         }
-        let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(slot.chain_time_ms()) else {
+        let time_ms = slot.chain_time_ms();
+        let Some(lifetime_ms) = payment.expires_at_ms().checked_sub(time_ms) else {
             return Outcome::Expired;
         };
         if lifetime_ms > self.max_payment_lifetime_ms {
             return Outcome::LifetimeTooLong;
         }
-        let Some(account) = slot.get_account() else {
-            return Outcome::UnknownSender;
+        let account = match slot.get_account() {
+            Some(account) => account,
+            None if self.opens_sender(payment) => slot.get_or_create_account(),
+            None => return Outcome::UnknownSender,
         };
-        if !account.authorizes_payment(payment) {
-            return Outcome::Unauthorized;
+        if let Err(denial) = account.check_permission(payment, &self.controllers, time_ms) {
+            return denial.into();
         }
         let next_sequence = account.get_next_sequence(payment);
         if payment.sequence() < next_sequence {
@@ -161,42 +167,56 @@ impl Payments {
         if self.exceeds_max_fee(payment, fee) {
             return Outcome::FeeTooHigh;
         }
-        if account.can_underpay_fee(payment) {
-            fee = fee.min(Some(account.balance));
+        let spendable = account.compute_spendable(payment, time_ms);
+        if account.can_underpay_fee(payment, time_ms) {
+            fee = fee.min(Some(spendable));
         }
-        let sequence_count = payment.sequence() + 1 - next_sequence;
-        account.consume_sequence(payment);
         self.run_rounds(account, &payment.id().0);
 
-        let total = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
-        let fee = fee.unwrap_or(u64::MAX).min(account.balance);
+        let debit = fee.and_then(|fee| fee.checked_add(payment.sum_debits()?));
+        let fee = fee.unwrap_or(u64::MAX).min(spendable);
         let is_transfer = payment.is_transfer();
         let previous_target = (!is_transfer)
             .then(|| get_forwarding_target(account))
             .flatten();
-        let outcome = if let Some(balance) =
-            total.and_then(|total| account.balance.checked_sub(total))
-            && (is_transfer || self.apply_action(account, payment))
-        {
-            account.balance = balance;
-            Outcome::Executed
-        } else {
-            account.balance -= fee;
-            Outcome::InsufficientFunds
+        let result = match debit.filter(|&debit| debit <= spendable) {
+            Some(debit) if is_transfer => Ok(debit),
+            Some(debit) => {
+                (self.apply_action(account, payment, time_ms, spendable - debit)).map(|()| debit)
+            }
+            None => Err(account.explain_shortfall(payment, debit, time_ms)),
         };
+        account.charge_payment(payment, result.unwrap_or(fee), time_ms);
         if previous_target.is_some() && previous_target != get_forwarding_target(account) {
             slot.end_forwarding();
         }
         slot.collect_fee(fee);
-        slot.use_sequences(sequence_count);
-        outcome
+        slot.use_sequences(payment.sequence() + 1 - next_sequence);
+        result.err().unwrap_or(Outcome::Executed)
     }
 
-    /// Applies an action apart from its postings. Returns false, and changes nothing, if it fails.
+    /// Whether `payment` creates its missing sender: it is a freeze that then executes.
     #[cold]
-    fn apply_action(&self, account: &mut Account, payment: &SignedPayment) -> bool {
+    pub(crate) fn opens_sender(&self, payment: &SignedPayment) -> bool {
+        (payment.action_kind(), payment.sequence()) == (ActionKind::Freeze, 0)
+            && (self.controllers).is_some_and(|keys| keys.accepts_signers(payment.signers()))
+    }
+
+    /// Applies an action apart from its postings. If it fails, it changes nothing.
+    #[cold]
+    fn apply_action(
+        &self,
+        account: &mut Account,
+        payment: &SignedPayment,
+        chain_time_ms: u64,
+        remaining_funds: u64,
+    ) -> Result<(), Outcome> {
         let context = ActionContext {
+            payment,
             issuer: self.find_issuer(payment),
+            chain_time_ms,
+            max_payment_lifetime_ms: self.max_payment_lifetime_ms,
+            remaining_funds,
         };
         payment.encoded_action().apply_to(account, &context)
     }
@@ -254,15 +274,17 @@ impl Payments {
         account: &mut Account,
         address: Address,
         transfer: Transfer,
+        chain_time_ms: u64,
         outbox: &mut Outbox,
     ) -> Outcome {
         let is_credit = transfer.kind == TransferKind::Credit;
         let rule = account
             .forwarding()
-            .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS);
+            .filter(|_| is_credit && transfer.hops < MAX_FORWARD_HOPS && !account.is_frozen());
         let share = rule.map_or(0, |rule| {
-            // Without one fee in its balance, the account could never change its rule.
-            let shortfall = self.fee.saturating_sub(account.balance);
+            // Without one fee beside its holds, the account could never change its rule.
+            let reserve = self.fee.saturating_add(account.sum_holds(chain_time_ms));
+            let shortfall = reserve.saturating_sub(account.balance);
             compute_share(transfer.amount, rule.share_basis_points)
                 .min(transfer.amount.saturating_sub(shortfall))
         });
@@ -305,7 +327,9 @@ impl Payments {
 
 /// The account to which credits to `account` are forwarded.
 fn get_forwarding_target(account: &Account) -> Option<Address> {
-    let rule = account.forwarding().filter(|_| !account.is_closed());
+    let rule = account
+        .forwarding()
+        .filter(|_| !account.is_closed() && !account.is_frozen());
     rule.map(|rule| rule.target)
 }
 
@@ -423,9 +447,10 @@ impl Executor for Payments {
         if transfer.kind == TransferKind::Bounce && transfer.hops == 0 {
             slot.record_bounce();
         }
+        let time_ms = slot.chain_time_ms();
         let account = slot.get_or_create_account();
         self.run_rounds(account, payload);
-        self.accept_transfer(account, address, transfer, outbox)
+        self.accept_transfer(account, address, transfer, time_ms, outbox)
             .into()
     }
 }

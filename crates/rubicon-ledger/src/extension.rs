@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, DecodeError, Extension, ExtensionEntry, Hash, PlainAccount};
 
-use crate::{KeySet, MAX_KEYS, counter::KeyCounter};
+use crate::{
+    Freeze, GrantScope, GrantUsage, Hold, KeySet, MAX_GRANTS, MAX_HOLDS, MAX_KEYS,
+    control::ControlCounter, counter::KeyCounter, hold::CaptureKeys,
+    record_slots::SPARE_SLOT_COUNT,
+};
 
 /// Assigns the tags, and derives the check of an entry and the bound on an account's size.
 macro_rules! define_extensions {
@@ -36,6 +40,12 @@ define_extensions! {
     4 => Issuance, decode_only_value, 1, 32;
     5 => KeySet, decode_only_value, 1, 5 + 32 * MAX_KEYS;
     6 => KeyCounter, decode_only_value, 1, 16;
+    7 => Freeze, decode_only_value, 1, Freeze::MAX_BYTES;
+    8 => ControlCounter, decode_only_value, 1, 8;
+    9 => Hold, decode_value, MAX_HOLDS + SPARE_SLOT_COUNT, Hold::ENCODED_BYTES;
+    10 => CaptureKeys, decode_value, MAX_HOLDS + SPARE_SLOT_COUNT, 5 + 32 * MAX_KEYS;
+    11 => GrantScope, decode_value, MAX_GRANTS + SPARE_SLOT_COUNT, GrantScope::MAX_BYTES;
+    12 => GrantUsage, decode_value, MAX_GRANTS + SPARE_SLOT_COUNT, GrantUsage::ENCODED_BYTES;
 }
 
 /// Credits to the account bounce.

@@ -1,12 +1,12 @@
 //! The keys that control an account.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{Address, ByteReader, DecodeError, Hash, SecretKey};
+use rubicon_types::{Address, ByteReader, ControllerKeys, DecodeError, Hash, SecretKey};
 
 use crate::{Account, PAYMENT_NAMESPACE, PaymentContent, SignedPayment, content::check_range};
 
 /// The maximum number of an account's keys, and of a payment's signers.
-pub const MAX_KEYS: usize = 8;
+pub const MAX_KEYS: usize = ControllerKeys::MAX_COUNT;
 
 /// Any `threshold` of `keys` can sign for the account.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,9 +25,8 @@ impl KeySet {
     }
 
     /// Whether `signers`, which are distinct, are all keys of this set, and enough of them.
-    pub(crate) fn accepts_signers(&self, signers: &[[u8; 32]]) -> bool {
-        signers.len() >= usize::from(self.threshold)
-            && (signers.iter()).all(|signer| self.keys.contains(&Address(*signer)))
+    pub fn accepts_signers(&self, signers: &[[u8; 32]]) -> bool {
+        accepts_signers(self.threshold, &self.keys, signers)
     }
 
     pub(crate) fn write_to(&self, output: &mut Vec<u8>) {
@@ -42,6 +41,12 @@ impl KeySet {
             keys: keys.iter().copied().map(Address).collect(),
         })
     }
+}
+
+/// Whether `signers`, which are distinct, are all among `keys`, and at least `threshold`.
+pub(crate) fn accepts_signers(threshold: u8, keys: &[Address], signers: &[[u8; 32]]) -> bool {
+    signers.len() >= usize::from(threshold)
+        && (signers.iter()).all(|signer| keys.contains(&Address(*signer)))
 }
 
 /// Appends `count:u8 key:32{count}`. The count saturates, so that [`read_keys`] refuses a long list.

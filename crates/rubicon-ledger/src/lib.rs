@@ -16,6 +16,7 @@ mod application;
 #[cfg(feature = "executor")]
 mod codec;
 mod content;
+mod control;
 mod cost;
 mod counter;
 #[cfg(feature = "executor")]
@@ -23,6 +24,8 @@ mod executor;
 mod extension;
 mod external_groups;
 mod fee_pool;
+mod grant;
+mod hold;
 mod keys;
 #[cfg(feature = "executor")]
 mod opening;
@@ -30,27 +33,32 @@ mod outcome;
 mod payment;
 mod posting;
 mod public_keys;
+mod record_slots;
 mod rules;
 #[cfg(feature = "executor")]
 mod signatures;
 mod test_accounts;
+mod test_actions;
 mod trace;
 mod transfer;
 mod verdict;
 mod verified_trace;
 
 pub use account::Account;
-pub use action::{Action, ActionKind, MAX_TRANSFERS, Recipient};
+pub use action::{Action, ActionKind, GrantTerms, HoldTerms, MAX_TRANSFERS, Recipient};
 #[cfg(feature = "executor")]
 pub use application::PaymentsApplication;
 pub use content::PaymentContent;
+pub use control::{Controllers, Freeze};
 pub use cost::{compute_size_bounds, declare_work};
-pub use counter::{Counter, KeyCounter};
+pub use counter::{Counter, Denial, KeyCounter};
 #[cfg(feature = "executor")]
 pub use executor::{Payments, list_credits};
 pub use extension::{Closed, Digest, ForwardingRule, Issuance, MAX_ACCOUNT_BYTES};
 pub use external_groups::verify_external_groups;
 pub use fee_pool::get_fee_pool;
+pub use grant::{Grant, GrantScope, GrantUsage, MAX_GRANTS};
+pub use hold::{Hold, MAX_HOLD_DURATION_S, MAX_HOLDS};
 pub use keys::{AccountSigner, KeySet, MAX_KEYS};
 #[cfg(feature = "executor")]
 pub use opening::OpeningRule;
@@ -64,6 +72,7 @@ pub use public_keys::{InvalidPublicKey, check_public_key};
 pub use rubicon_types::{CREDIT_WORK, DEBIT_WORK, MAX_FORWARD_HOPS};
 pub use rules::{MAX_GAP_SEQUENCE, RuleError, check_recipient, has_small_order};
 pub use test_accounts::{AddressTable, TestAccounts, TestSigner, find_public_key};
+pub use test_actions::RandomActions;
 pub use trace::{create_outcome_leaf, list_bounces};
 pub use transfer::{FULL_SHARE_BASIS_POINTS, Transfer, TransferKind};
 pub use verdict::{Verdict, decide_displaced, decide_payment, is_expired_unused};

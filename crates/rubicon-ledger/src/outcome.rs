@@ -11,10 +11,10 @@ use crate::Verdict;
 ///
 /// A payment is checked in this order: [`Invalid`](Self::Invalid), [`Expired`](Self::Expired),
 /// [`LifetimeTooLong`](Self::LifetimeTooLong), [`UnknownSender`](Self::UnknownSender),
-/// [`Unauthorized`](Self::Unauthorized), [`StaleSequence`](Self::StaleSequence),
+/// [`Unauthorized`](Self::Unauthorized), [`Frozen`](Self::Frozen), [`StaleSequence`](Self::StaleSequence),
 /// [`SequenceGap`](Self::SequenceGap), [`FeeTooHigh`](Self::FeeTooHigh). These change no state.
 /// Otherwise the sender's next sequence becomes `sequence + 1`, and the outcome is
-/// [`Executed`](Self::Executed) or [`InsufficientFunds`](Self::InsufficientFunds).
+/// [`Executed`](Self::Executed) or a failure, which is charged like [`InsufficientFunds`](Self::InsufficientFunds).
 #[derive(
     Clone,
     Copy,
@@ -33,8 +33,8 @@ use crate::Verdict;
 pub enum Outcome {
     /// The amounts and the fee were debited, and the action applied.
     Executed = 0,
-    /// The balance is below the amounts plus the fee, or the sender may not mint or burn the amount.
-    /// The sequence number is consumed, and the fee is charged up to the balance.
+    /// The available balance is below the amounts plus the fee, or the sender may not mint or burn the amount.
+    /// The sequence number is consumed, and the fee is charged up to what the payment can spend.
     InsufficientFunds = 1,
     /// `expires_at_ms < chain_time_ms`.
     Expired = 2,
@@ -54,10 +54,24 @@ pub enum Outcome {
     Bounced = 9,
     /// The payment fails [`check_rules`](crate::SignedPayment::check_rules).
     Invalid = 10,
-    /// The signers are not enough of the sender's current keys.
+    /// The signers are not enough of the keys of the payment's counter, or its hold or grant does not cover it.
     Unauthorized = 11,
     /// The fee exceeds the payment's `max_fee`; or, without one, ten times a fee at which it can have been sent.
     FeeTooHigh = 12,
+    /// The sender is frozen.
+    Frozen = 13,
+    /// A failure: the capture is later than the hold's expiry.
+    HoldExpired = 14,
+    /// A failure: the amounts and the fee exceed what is left of the grant's limit.
+    LimitExceeded = 15,
+    /// A failure: the sender has [`MAX_HOLDS`](crate::MAX_HOLDS).
+    TooManyHolds = 16,
+    /// A failure: the sender has [`MAX_GRANTS`](crate::MAX_GRANTS).
+    TooManyGrants = 17,
+    /// A failure: the revoked key has no active grant.
+    NoActiveGrant = 18,
+    /// A failure: the sender of a seizure is not frozen.
+    NotFrozen = 19,
 }
 
 impl Outcome {
@@ -71,7 +85,13 @@ impl Outcome {
     pub(crate) fn to_verdict(self) -> Option<Verdict> {
         match self {
             Self::Executed => Some(Verdict::Executed),
-            Self::InsufficientFunds => Some(Verdict::Failed),
+            Self::InsufficientFunds
+            | Self::HoldExpired
+            | Self::LimitExceeded
+            | Self::TooManyHolds
+            | Self::TooManyGrants
+            | Self::NoActiveGrant
+            | Self::NotFrozen => Some(Verdict::Failed),
             Self::Expired
             | Self::LifetimeTooLong
             | Self::UnknownSender
@@ -82,6 +102,7 @@ impl Outcome {
             | Self::Bounced
             | Self::Invalid
             | Self::Unauthorized
+            | Self::Frozen
             | Self::FeeTooHigh => None,
         }
     }

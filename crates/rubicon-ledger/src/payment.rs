@@ -10,7 +10,7 @@
 //! id       = BLAKE3(chain_id || content)
 //! ```
 //!
-//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`, and bit 3 is `uses_key_sequence`.
+//! Integers are little-endian. Bit 0 of `flags` is `allow_gaps`, and bit 3 selects a named [`Counter`].
 //! Each signature covers the id under [`PAYMENT_NAMESPACE`]. The id covers the signers, so every
 //! copy of a payment is equally authorized.
 
@@ -36,6 +36,7 @@ pub const MAX_PAYMENT_BYTES: usize = REFERENCE_OFFSET
     + MAX_REFERENCE_BYTES
     + 2 * size_of::<u64>()
     + 2
+    + size_of::<Hash>()
     + MAX_TRANSFERS * RECIPIENT_BYTES
     + 1
     + MAX_KEYS * (size_of::<Address>() + SIGNATURE_BYTES);
@@ -44,7 +45,7 @@ pub(crate) const VERSION: u8 = 1;
 pub(crate) const ALLOW_GAPS: u8 = 1;
 pub(crate) const HAS_SIGNERS: u8 = 2;
 pub(crate) const HAS_MAX_FEE: u8 = 4;
-pub(crate) const USES_KEY_SEQUENCE: u8 = 8;
+pub(crate) const HAS_NAMED_COUNTER: u8 = 8;
 pub(crate) const HAS_NONCE: u8 = 16;
 const SENDER_OFFSET: usize = 2;
 const SEQUENCE_OFFSET: usize = 34;
@@ -109,7 +110,7 @@ impl SignedPayment {
     #[inline]
     pub fn peek_sequence_owner(bytes: &[u8]) -> Option<Address> {
         let sender = Self::peek_sender(bytes)?;
-        Some(match bytes[1] & USES_KEY_SEQUENCE {
+        Some(match bytes[1] & HAS_NAMED_COUNTER {
             0 => sender,
             _ => {
                 validate_content(&mut ByteReader::new(bytes)).ok()?;
@@ -168,13 +169,19 @@ impl SignedPayment {
     /// See [`PaymentContent::uses_key_sequence`].
     #[inline]
     pub fn uses_key_sequence(&self) -> bool {
-        self.bytes[1] & USES_KEY_SEQUENCE != 0
+        self.counter() == Counter::Keys
+    }
+
+    /// Whether the counter is another than [`Counter::Payments`].
+    #[inline]
+    pub fn has_named_counter(&self) -> bool {
+        self.bytes[1] & HAS_NAMED_COUNTER != 0
     }
 
     /// The counter of the sender to which [`sequence`](Self::sequence) belongs.
     #[inline]
     pub fn counter(&self) -> Counter {
-        match self.uses_key_sequence() {
+        match self.has_named_counter() {
             false => Counter::Payments,
             true => self.encoded_action().get_named_counter(),
         }
@@ -183,7 +190,10 @@ impl SignedPayment {
     /// The [address](Counter::derive_address) of that counter. Only payments with equal values are ordered.
     #[inline]
     pub fn sequence_owner(&self) -> Address {
-        self.counter().derive_address(self.sender())
+        match self.has_named_counter() {
+            false => self.sender(),
+            true => self.counter().derive_address(self.sender()),
+        }
     }
 
     /// See [`PaymentContent::max_fee`].

@@ -169,6 +169,7 @@ fn payment_limits_are_exact() {
         max_fee: Some(1),
         nonce: Some(2),
         reference: vec![0; MAX_REFERENCE_BYTES],
+        action: (create_content(MAX_TRANSFERS).action.into_granted(CHAIN_ID)).unwrap(),
         ..create_content(MAX_TRANSFERS)
     };
     let keys = (0..MAX_KEYS as u64).map(|index| rubicon_types::derive_account_key(0, index));

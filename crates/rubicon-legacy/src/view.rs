@@ -66,6 +66,7 @@ impl From<&Revision> for live::Revision {
             fee: revision.fee,
             limits: (&revision.limits).into(),
             money: live::MoneyConfig {
+                controllers: None,
                 issuer: issuer.map(|(address, genesis_supply)| live::Issuer {
                     address,
                     genesis_supply,

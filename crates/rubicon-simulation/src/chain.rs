@@ -186,6 +186,7 @@ impl TestChain {
                     }),
                     fee_account: accounts[0].last().map(SecretKey::address),
                     currency: None,
+                    controllers: None,
                 },
                 ..EpochConfig::new(0)
             },

@@ -96,7 +96,7 @@ pub struct EpochConfig {
     pub collators: Vec<PublicKey>,
     /// The assignments, indexed by shard.
     pub shards: Vec<ShardAssignment>,
-    /// The issuer, the fee account and the currency.
+    /// The issuer, the fee account, the currency and the controllers.
     pub money: MoneyConfig,
 }
 

@@ -71,7 +71,7 @@ pub use keys::{
 };
 pub use limits::{CREDIT_WORK, DEBIT_WORK, Limits};
 pub use membership::{JoinedProcesses, MAX_JOINED_PROCESSES, MemberProcess, MemberSet, Membership};
-pub use money::{Currency, Issuer, MoneyConfig, format_amount};
+pub use money::{ControllerKeys, Currency, Issuer, MoneyConfig, format_amount};
 pub use monotonic::{Monotonic, MonotonicMs, MonotonicUs};
 pub use outcome_leaf::{
     Charge, OutcomeLeaf, build_outcome_tree, hash_outcome_leaves, verify_outcomes,

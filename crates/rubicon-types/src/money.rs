@@ -1,5 +1,7 @@
 //! Who issues a chain's money, who receives its fees, and what its unit is.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -8,9 +10,7 @@ use crate::{Address, ConfigError};
 const MAX_DECIMALS: u8 = 18;
 
 /// The monetary part of an [`EpochConfig`](crate::EpochConfig).
-#[derive(
-    Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
-)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct MoneyConfig {
     /// Without one, the supply is fixed. Once set, it never changes; the account replaces its keys.
@@ -19,6 +19,72 @@ pub struct MoneyConfig {
     pub fee_account: Option<Address>,
     /// Once set, it never changes.
     pub currency: Option<Currency>,
+    /// Without them, nobody can freeze, unfreeze or seize.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub controllers: Option<ControllerKeys>,
+}
+
+/// The bits of the first byte. Without controllers, it is Borsh's tag of `issuer`, as before protocol version 5.
+const HAS_ISSUER: u8 = 1;
+const HAS_CONTROLLERS: u8 = 2;
+
+impl BorshSerialize for MoneyConfig {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = (u8::from(self.issuer.is_some()) * HAS_ISSUER)
+            | (u8::from(self.controllers.is_some()) * HAS_CONTROLLERS);
+        writer.write_all(&[flags])?;
+        (self.issuer.iter()).try_for_each(|issuer| borsh::to_writer(&mut *writer, issuer))?;
+        borsh::to_writer(&mut *writer, &(self.fee_account, &self.currency))?;
+        (self.controllers.iter()).try_for_each(|keys| borsh::to_writer(&mut *writer, keys))
+    }
+}
+
+impl BorshDeserialize for MoneyConfig {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let flags = u8::deserialize_reader(reader)?;
+        if flags > HAS_ISSUER | HAS_CONTROLLERS {
+            let message = format!("the monetary configuration has the unknown flags {flags}");
+            return Err(io::Error::new(io::ErrorKind::InvalidData, message));
+        }
+        Ok(Self {
+            issuer: ((flags & HAS_ISSUER != 0).then(|| Issuer::deserialize_reader(reader)))
+                .transpose()?,
+            fee_account: BorshDeserialize::deserialize_reader(reader)?,
+            currency: BorshDeserialize::deserialize_reader(reader)?,
+            controllers: ((flags & HAS_CONTROLLERS != 0)
+                .then(|| ControllerKeys::deserialize_reader(reader)))
+            .transpose()?,
+        })
+    }
+}
+
+/// Any `threshold` of `keys` can freeze and unfreeze any account, and seize from a frozen one.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ControllerKeys {
+    /// From 1 to the number of keys.
+    pub threshold: u8,
+    /// 1 to [`MAX_COUNT`](Self::MAX_COUNT) public keys, strictly ascending.
+    pub keys: Vec<Address>,
+}
+
+impl ControllerKeys {
+    /// The maximum number of keys.
+    pub const MAX_COUNT: usize = 8;
+
+    fn validate(&self) -> Result<(), ConfigError> {
+        let (threshold, count, max_count) = (self.threshold, self.keys.len(), Self::MAX_COUNT);
+        if count > max_count || !(1..=count).contains(&threshold.into()) {
+            return Err(ConfigError(format!(
+                "money.controllers has {count} keys and the threshold {threshold}; expected 1 to {max_count} keys, and a threshold from 1 to their number"
+            )));
+        }
+        (self.keys.is_sorted_by(|left, right| left < right))
+            .then_some(())
+            .ok_or_else(|| {
+                ConfigError("money.controllers.keys must be distinct, and in ascending order of their bytes".into())
+            })
+    }
 }
 
 /// The account that mints and burns.
@@ -64,8 +130,9 @@ impl MoneyConfig {
         *self == Self::default()
     }
 
-    /// Checks the currency's code and decimals.
+    /// Checks the controllers, and the currency's code and decimals.
     pub fn validate(&self) -> Result<(), ConfigError> {
+        (self.controllers.iter()).try_for_each(ControllerKeys::validate)?;
         match &self.currency {
             Some(Currency { code, decimals })
                 if !(3..=12).contains(&code.len())
@@ -118,6 +185,28 @@ mod tests {
     }
 
     #[test]
+    fn controllers_are_validated_and_leave_other_encodings_unchanged() {
+        let mut config = MoneyConfig {
+            fee_account: Some(Address([1; 32])),
+            ..MoneyConfig::default()
+        };
+        let old_fields = (config.issuer, config.fee_account, &config.currency);
+        assert_eq!(crate::encode(&config), crate::encode(&old_fields));
+        for (threshold, key_bytes, is_valid) in [
+            (2, &[1, 2][..], true),
+            (0, &[1], false),
+            (2, &[1], false),
+            (2, &[1, 1], false),
+            (1, &[1, 2, 3, 4, 5, 6, 7, 8, 9], false),
+        ] {
+            let keys = key_bytes.iter().map(|&byte| Address([byte; 32])).collect();
+            config.controllers = Some(ControllerKeys { threshold, keys });
+            assert_eq!(config.validate().is_ok(), is_valid, "{config:?}");
+            assert_eq!(crate::decode(&crate::encode(&config)), Ok(config.clone()));
+        }
+    }
+
+    #[test]
     fn issuer_and_currency_can_be_set_only_once() {
         let create_config = |issuer_byte, decimals, fee_byte| MoneyConfig {
             issuer: Some(Issuer {
@@ -129,6 +218,7 @@ mod tests {
                 code: "USD".into(),
                 decimals,
             }),
+            controllers: None,
         };
         let (empty, first) = (MoneyConfig::default(), create_config(1, 2, 1));
         first.validate_change(&empty).unwrap();

@@ -137,7 +137,7 @@ pub struct KeyArguments {
     /// A key file. Repeat it for an account that needs several signatures
     #[arg(long, value_name = "KEY_FILE", required = true)]
     pub from: Vec<PathBuf>,
-    /// The paying account, if it has replaced its keys [default: the address of the only key]
+    /// The paying account, if it has replaced its keys or granted to this key [default: the address of the only key]
     #[arg(long, value_name = "ADDRESS")]
     pub account: Option<Address>,
 }

@@ -28,6 +28,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use clap::Parser;
 use rubicon_deploy::RoleKind;
+use rubicon_ledger::Action;
 
 /// Rubicon Pay: a sharded payment chain.
 #[derive(Parser)]
@@ -63,6 +64,24 @@ enum Command {
     Address(commands::address::Arguments),
     /// Pay one recipient or every row of a CSV file, and wait until settled.
     Pay(commands::pay::Arguments),
+    /// Reserve an amount for a payee, who can then capture it.
+    Authorize(commands::holds::AuthorizeArguments),
+    /// Take up to the amount of a hold, and release the rest. Only its payee may.
+    Capture(commands::holds::CaptureArguments),
+    /// Release a hold. Only its payee may.
+    Void(commands::holds::VoidArguments),
+    /// Return money of an earlier payment, whose trace then shows it.
+    Refund(commands::refund::Arguments),
+    /// Let another key pay from an account, up to a limit per period.
+    Grant(commands::grants::GrantArguments),
+    /// End a key's grant.
+    Revoke(commands::grants::RevokeArguments),
+    /// Stop an account's debits. Only the chain's controllers may.
+    Freeze(commands::controls::OrderArguments),
+    /// End a freeze. Only the chain's controllers may.
+    Unfreeze(commands::controls::OrderArguments),
+    /// Move money from a frozen account. Only the chain's controllers may.
+    Seize(commands::controls::SeizeArguments),
     /// List the payments of commands that were interrupted, failed or had an idempotency key.
     Sent(commands::sent::Arguments),
     /// Print a signed payment without sending it. With --chain-id and an amount in smallest units,
@@ -96,7 +115,7 @@ enum Command {
     Supply(commands::supply::Arguments),
     /// Move every shard's fees to the chain's fee account. Any account may.
     CollectFees(commands::collect_fees::Arguments),
-    /// Replace the keys that control an account, which keeps its address.
+    /// Replace the keys that control an account, which keeps its address, and revoke its grants.
     SetKeys(commands::set_keys::Arguments),
     /// Sign a payment that a command printed with --prepare. It needs no network.
     Cosign(commands::cosign::Arguments),
@@ -141,6 +160,15 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Keygen(arguments) => commands::keygen::run(arguments),
         Command::Address(arguments) => commands::address::run(arguments),
         Command::Pay(arguments) => commands::pay::run(arguments),
+        Command::Authorize(arguments) => commands::holds::authorize(arguments),
+        Command::Capture(arguments) => commands::holds::capture(arguments),
+        Command::Void(arguments) => commands::holds::void(arguments),
+        Command::Refund(arguments) => commands::refund::run(arguments),
+        Command::Grant(arguments) => commands::grants::grant(arguments),
+        Command::Revoke(arguments) => commands::grants::revoke(arguments),
+        Command::Freeze(arguments) => commands::controls::send_order(arguments, Action::Freeze),
+        Command::Unfreeze(arguments) => commands::controls::send_order(arguments, Action::Unfreeze),
+        Command::Seize(arguments) => commands::controls::seize(arguments),
         Command::Sent(arguments) => commands::sent::run(arguments),
         Command::Sign(arguments) => commands::sign::run(arguments),
         Command::Balance(arguments) => commands::balance::run(arguments),

@@ -82,7 +82,7 @@ impl PaymentRecord {
     pub fn check_arguments(&self, action: &Action, reference: Option<&[u8]>) -> Result<()> {
         if let Some(payment) = self.payments.last() {
             ensure!(
-                payment.action() == *action
+                payment.action().remove_grant() == *action
                     && reference.is_none_or(|text| text == payment.reference()),
                 "the idempotency key {:?} belongs to payment {}, which has other arguments, so this command sent \
                  nothing. `rubicon sent` shows that payment; a new one needs a new key",
@@ -121,7 +121,8 @@ impl PaymentRecord {
                         .iter()
                         .rfind(|payment| payment.sequence() == sequence))
                     .expect("each attempt has a payment");
-                    let sender = SenderState::fetch(client, signer.address()).await?;
+                    let sender =
+                        SenderState::fetch_for_action(client, signer.address(), action).await?;
                     // With the same expiry, the two payments are decided together.
                     let content = PaymentContent {
                         max_fee: options.max_fee,
@@ -175,12 +176,12 @@ impl PaymentRecord {
                 .record_recoveries(&list_recovery_epochs(client))?;
             return Ok(Step::Sign);
         };
-        let sender = SenderState::fetch(client, last.sender()).await?;
+        let sender = SenderState::fetch_for_action(client, last.sender(), &last.action()).await?;
         self.journal
             .record_recoveries(&list_recovery_epochs(client))?;
         let can_resend = |attempt: &Attempt| {
             let payment = &self.payments[attempt.signing_index];
-            sender.account.authorizes_payment(payment) && payment.max_fee() == options.max_fee
+            sender.has_valid_signers(payment) && payment.max_fee() == options.max_fee
         };
         let next_sequence = sender.account.get_next_sequence(last);
         Ok((self.journal.state()).plan_row(0, next_sequence, sender.chain_time_ms, can_resend))

@@ -5,9 +5,10 @@ use std::{collections::BTreeSet, time::Duration};
 use anstream::eprintln;
 use anyhow::{Context, Result, anyhow, bail};
 use rubicon_client::{
-    ClientError, Code, PayOptions, SentPayment,
-    json::{Amount, ForwardingJson, PaymentJson, ResultJson},
+    Client, ClientError, Code, PayOptions, SentPayment,
+    json::{Amount, ForwardingJson, KeySetJson, PaymentJson, ResultJson},
     proto::{PaymentStatus, Reason, WaitLevel},
+    select_grant, use_payment_sequence,
 };
 use rubicon_ledger::Action;
 use rubicon_types::{Address, Currency, Hash, format_amount};
@@ -17,7 +18,7 @@ use crate::{
     batch::{SignatureSource, seal_unsigned},
     client_arguments::{ApiArguments, KeyArguments},
     interruption::run_until_interrupted,
-    output::{OutputArguments, print_json, print_warning},
+    output::{OutputArguments, format_time, print_json, print_warning},
     payment_record::PaymentRecord,
     sender_state::SenderState,
     spreadsheet::parse_amount,
@@ -63,6 +64,17 @@ pub struct SendArguments {
     sequence: Option<u64>,
     #[command(flatten)]
     pub session: SessionArguments,
+    /// See [`PayOptions::keeps_grants`].
+    #[arg(skip)]
+    pub keeps_grants: bool,
+}
+
+/// The reference of a payment.
+#[derive(clap::Args)]
+pub struct ReferenceArguments {
+    /// Up to 64 bytes of text for the statements [default: random]
+    #[arg(long = "reference", id = "reference", value_name = "TEXT")]
+    pub text: Option<String>,
 }
 
 /// The arguments of every command that waits for payments.
@@ -131,8 +143,18 @@ impl SendArguments {
 
     /// Sends `action`, prints its result, and fails unless it settled.
     pub fn send_action(&self, action: Action, reference: Option<String>) -> Result<()> {
+        self.send_created_action(reference, async |_, _| Ok(action))
+    }
+
+    /// Like [`send_action`](Self::send_action), for an action that depends on the chain. `create_action` gets
+    /// the action that an earlier command with the same idempotency key signed.
+    pub fn send_created_action(
+        &self,
+        reference: Option<String>,
+        create_action: impl AsyncFnOnce(&Client, Option<Action>) -> Result<Action>,
+    ) -> Result<()> {
         if self.prepare {
-            return self.prepare_action(action, reference);
+            return self.prepare_action(reference, create_action);
         }
         let signer = self.key.read_signer()?;
         let options = PayOptions {
@@ -140,6 +162,7 @@ impl SendArguments {
             max_fee: self.parse_max_fee()?,
             wait_level: WaitLevel::Settled,
             timeout: self.session.get_timeout(),
+            keeps_grants: self.keeps_grants,
         };
         let idempotency_key = (self.idempotency_key.clone())
             .unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
@@ -155,6 +178,9 @@ impl SendArguments {
                 options.timeout,
             )
             .await?;
+            let earlier_action = record.payments().last().map(|payment| payment.action());
+            let action = (create_action(&client, earlier_action).await)
+                .map_err(|error| anyhow!("{error:#}. Nothing was sent"))?;
             record.check_arguments(&action, options.reference.as_deref())?;
             let earlier_payments = record.payments().to_vec();
             let currency = client.fetch_config().await?.money.currency;
@@ -193,19 +219,26 @@ impl SendArguments {
         })
     }
 
-    fn prepare_action(&self, action: Action, reference: Option<String>) -> Result<()> {
+    fn prepare_action(
+        &self,
+        reference: Option<String>,
+        create_action: impl AsyncFnOnce(&Client, Option<Action>) -> Result<Action>,
+    ) -> Result<()> {
         let sender = self.key.account.context("--prepare requires --account")?;
         let max_fee = self.parse_max_fee()?;
         self.session.api.run_command(async |client| {
+            let action = create_action(&client, None).await?;
+            let state = SenderState::fetch_for_action(&client, sender, &action).await?;
+            let signers = self.list_signers();
+            let action = select_grant(&state.account, &sender, &signers, action, state.chain_time_ms);
             let mut content = client.create_content(sender, action).await?;
+            if self.keeps_grants {
+                use_payment_sequence(&mut content, &state.account);
+            }
             content.sequence = self.sequence.unwrap_or(content.sequence);
             content.max_fee = max_fee.or(content.max_fee);
             content.expires_at_ms = client.estimate_time_ms().await + self.get_lifetime_ms();
             content.reference = reference.unwrap_or_default().into_bytes();
-            let (state, signers) = (
-                SenderState::fetch(&client, sender).await?,
-                self.list_signers(),
-            );
             state.check_lifetime(self.get_lifetime_ms())?;
             let payment = seal_unsigned(client.chain_id(), &content, &signers)?;
             state.check_payment(&payment)?;
@@ -287,17 +320,61 @@ pub fn format_action(payment: &PaymentJson, currency: Option<&Currency>) -> Stri
         PaymentJson {
             set_keys: Some(set),
             ..
-        } => {
-            let lines = String::from_iter(set.keys.iter().map(|key| format!("  key     {key}\n")));
-            format!("{lines}  threshold {}\n", set.threshold)
-        }
+        } => format_keys(set),
         PaymentJson { close: true, .. } => "  action  close\n".to_owned(),
         PaymentJson {
             forwarding: Some(rule),
             ..
         } => format!("  forward {}\n", format_forwarding(rule)),
+        PaymentJson {
+            authorize: Some(terms),
+            ..
+        } => format!(
+            "  hold    {} for {} s\n  payee   {}\n{}",
+            format_amount(terms.amount.0, currency),
+            terms.duration_s,
+            terms.to,
+            terms
+                .capture_keys
+                .as_ref()
+                .map(format_keys)
+                .unwrap_or_default()
+        ),
+        PaymentJson {
+            capture: Some(capture),
+            ..
+        } => format!("  capture {}\n", capture.hold_id),
+        PaymentJson {
+            void: Some(void), ..
+        } => format!("  void    {}\n", void.hold_id),
+        PaymentJson {
+            refund: Some(refund),
+            ..
+        } => format!("  refund  {}\n", refund.payment_id),
+        PaymentJson {
+            grant: Some(terms), ..
+        } => format!(
+            "  grant   {} per {} s\n  key     {}\n  payee   {}\n  expiry  {}\n",
+            format_amount(terms.limit.0, currency),
+            terms.period_s,
+            terms.key,
+            terms.to.map_or("any".to_owned(), |payee| payee.to_string()),
+            terms.expires_at_ms.map_or("none".to_owned(), format_time)
+        ),
+        PaymentJson {
+            revoke: Some(revoke),
+            ..
+        } => format!("  revoke  {}\n", revoke.key),
+        PaymentJson { freeze: true, .. } => "  action  freeze\n".to_owned(),
+        PaymentJson { unfreeze: true, .. } => "  action  unfreeze\n".to_owned(),
+        PaymentJson { seize: Some(_), .. } => "  action  seize\n".to_owned(),
         _ => String::new(),
     }
+}
+
+fn format_keys(set: &KeySetJson) -> String {
+    let lines = String::from_iter(set.keys.iter().map(|key| format!("  key     {key}\n")));
+    format!("{lines}  threshold {}\n", set.threshold)
 }
 
 /// Describes a forwarding rule, such as `2.5% to rub1...`.
@@ -313,6 +390,7 @@ pub fn format_payment(payment: &PaymentJson, currency: Option<&Currency>) -> Str
         let amount = format_amount(transfer.amount.0, currency);
         text += &format!("  to      {}\n  amount  {amount}\n", transfer.to);
     }
+    text.extend(payment.grant_id.map(|id| format!("  under   grant {id}\n")));
     text + &format_action(payment, currency)
 }
 

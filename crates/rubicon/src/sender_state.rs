@@ -1,8 +1,8 @@
 //! A sender's proved account and the chain's rules, for checking payments before they are signed.
 
 use anyhow::{Context, Result, bail, ensure};
-use rubicon_client::Client;
-use rubicon_ledger::{Account, Action, Payments, SignedPayment};
+use rubicon_client::{Client, check_delegation};
+use rubicon_ledger::{Account, Action, Counter, Denial, Payments, SignedPayment};
 use rubicon_types::{Address, EpochConfig, StartReason, format_amount};
 
 use crate::journal::RecoveryEpoch;
@@ -28,9 +28,21 @@ pub fn list_recovery_epochs(client: &Client) -> Vec<RecoveryEpoch> {
 
 impl SenderState {
     pub async fn fetch(client: &Client, address: Address) -> Result<Self> {
+        Self::fetch_for_action(client, address, &Action::Close).await
+    }
+
+    /// Like [`fetch`](Self::fetch), but an account that does not exist is empty if `action` creates it.
+    pub async fn fetch_for_action(
+        client: &Client,
+        address: Address,
+        action: &Action,
+    ) -> Result<Self> {
         let config = client.fetch_config().await?;
         let proved = client.allow_stale(true).get_account_state(&address).await?;
-        let account = proved.account.with_context(|| {
+        let account = (proved
+            .account
+            .or_else(|| (*action == Action::Freeze).then(Account::default)))
+        .with_context(|| {
             format!("account {address} does not exist; it must receive a payment first")
         })?;
         Ok(Self {
@@ -45,16 +57,24 @@ impl SenderState {
         format_amount(amount, self.config.money.currency.as_ref())
     }
 
-    /// Fails unless the signers of `payment` are authorized.
+    /// Whether the signers of `payment` are those of its counter.
+    pub fn has_valid_signers(&self, payment: &SignedPayment) -> bool {
+        let controllers = Payments::new(&self.config).controllers;
+        (self.account).check_permission(payment, &controllers, self.chain_time_ms)
+            != Err(Denial::WrongSigners)
+    }
+
+    /// Fails unless the signers of `payment` may run it.
     pub fn check_signers(&self, payment: &SignedPayment) -> Result<()> {
-        if self.account.authorizes_payment(payment) {
+        check_delegation(&self.account, payment, &self.config, self.chain_time_ms)?;
+        if self.has_valid_signers(payment) {
             return Ok(());
         }
         let (threshold, keys) = (self.account.key_set()).map_or((1, vec![self.address]), |set| {
             (set.threshold, set.keys.clone())
         });
         bail!(
-            "the signers are not enough of the current keys of {}; expected at least {threshold} of {keys:?}, and no other",
+            "the signers are not enough of the current keys of {}; expected at least {threshold} of {keys:?}, and no other, or the key of an active grant",
             self.address
         )
     }
@@ -71,12 +91,18 @@ impl SenderState {
 
     /// Fails if the balance is below `cost`, which is that of `subject`.
     pub fn check_balance(&self, subject: &str, cost: i128) -> Result<()> {
+        let available = self.account.compute_available(self.chain_time_ms);
+        let kind = if available < self.account.balance {
+            "available balance"
+        } else {
+            "balance"
+        };
         ensure!(
-            cost <= self.account.balance.into(),
-            "{subject} would cost {} with fees, but the balance of {} is {}",
+            cost <= available.into(),
+            "{subject} would cost {} with fees, but the {kind} of {} is {}",
             self.format_amount(cost),
             self.address,
-            self.format_amount(self.account.balance)
+            self.format_amount(available)
         );
         Ok(())
     }
@@ -129,10 +155,11 @@ impl SenderState {
         }
         let fee = self.compute_fee(payment);
         self.check_fee(fee, payment.max_fee().unwrap_or(fee))?;
-        if self.account.can_underpay_fee(payment) {
+        let takes_held_money = matches!(payment.counter(), Counter::Hold(_) | Counter::Control);
+        if takes_held_money || self.account.can_underpay_fee(payment, self.chain_time_ms) {
             return Ok(());
         }
-        let amount = payment.sum_debits().unwrap_or(u64::MAX);
+        let amount = payment.sum_debits().unwrap_or(u64::MAX) + payment.get_held_amount();
         self.check_balance("the payment", i128::from(amount) + i128::from(fee))
     }
 }

@@ -35,6 +35,8 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     REASON_SEQUENCE_TOO_HIGH: _ClassVar[Reason]
     REASON_UNSAFE_ADDRESS: _ClassVar[Reason]
     REASON_DROPPED: _ClassVar[Reason]
+    REASON_NOT_PERMITTED: _ClassVar[Reason]
+    REASON_ACCOUNT_FROZEN: _ClassVar[Reason]
     REASON_UNKNOWN_SENDER: _ClassVar[Reason]
     REASON_LIFETIME_TOO_LONG: _ClassVar[Reason]
     REASON_EXPIRING: _ClassVar[Reason]
@@ -48,6 +50,12 @@ class Reason(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     REASON_INSUFFICIENT_FUNDS: _ClassVar[Reason]
     REASON_SENDER_CLOSED: _ClassVar[Reason]
     REASON_INVALID_OPERATION: _ClassVar[Reason]
+    REASON_HOLD_EXPIRED: _ClassVar[Reason]
+    REASON_LIMIT_EXCEEDED: _ClassVar[Reason]
+    REASON_TOO_MANY_HOLDS: _ClassVar[Reason]
+    REASON_TOO_MANY_GRANTS: _ClassVar[Reason]
+    REASON_NO_ACTIVE_GRANT: _ClassVar[Reason]
+    REASON_NOT_FROZEN: _ClassVar[Reason]
 
 class EntryKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -91,6 +99,8 @@ REASON_BAD_SIGNATURE: Reason
 REASON_SEQUENCE_TOO_HIGH: Reason
 REASON_UNSAFE_ADDRESS: Reason
 REASON_DROPPED: Reason
+REASON_NOT_PERMITTED: Reason
+REASON_ACCOUNT_FROZEN: Reason
 REASON_UNKNOWN_SENDER: Reason
 REASON_LIFETIME_TOO_LONG: Reason
 REASON_EXPIRING: Reason
@@ -104,6 +114,12 @@ REASON_FEE_TOO_HIGH: Reason
 REASON_INSUFFICIENT_FUNDS: Reason
 REASON_SENDER_CLOSED: Reason
 REASON_INVALID_OPERATION: Reason
+REASON_HOLD_EXPIRED: Reason
+REASON_LIMIT_EXCEEDED: Reason
+REASON_TOO_MANY_HOLDS: Reason
+REASON_TOO_MANY_GRANTS: Reason
+REASON_NO_ACTIVE_GRANT: Reason
+REASON_NOT_FROZEN: Reason
 ENTRY_KIND_UNSPECIFIED: EntryKind
 ENTRY_KIND_DEBIT: EntryKind
 ENTRY_KIND_CREDIT: EntryKind
@@ -248,7 +264,7 @@ class GetAccountRequest(_message.Message):
     def __init__(self, address: _Optional[bytes] = ..., include_proof: _Optional[bool] = ..., reader_height: _Optional[int] = ..., allow_stale: _Optional[bool] = ...) -> None: ...
 
 class GetAccountResponse(_message.Message):
-    __slots__ = ("exists", "balance", "next_sequence", "is_closed", "account", "shard", "height", "master_height", "proof", "header", "chain_time_ms")
+    __slots__ = ("exists", "balance", "next_sequence", "is_closed", "account", "shard", "height", "master_height", "proof", "header", "chain_time_ms", "available", "is_frozen")
     EXISTS_FIELD_NUMBER: _ClassVar[int]
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     NEXT_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -260,6 +276,8 @@ class GetAccountResponse(_message.Message):
     PROOF_FIELD_NUMBER: _ClassVar[int]
     HEADER_FIELD_NUMBER: _ClassVar[int]
     CHAIN_TIME_MS_FIELD_NUMBER: _ClassVar[int]
+    AVAILABLE_FIELD_NUMBER: _ClassVar[int]
+    IS_FROZEN_FIELD_NUMBER: _ClassVar[int]
     exists: bool
     balance: int
     next_sequence: int
@@ -271,7 +289,9 @@ class GetAccountResponse(_message.Message):
     proof: bytes
     header: FinalHeader
     chain_time_ms: int
-    def __init__(self, exists: _Optional[bool] = ..., balance: _Optional[int] = ..., next_sequence: _Optional[int] = ..., is_closed: _Optional[bool] = ..., account: _Optional[bytes] = ..., shard: _Optional[int] = ..., height: _Optional[int] = ..., master_height: _Optional[int] = ..., proof: _Optional[bytes] = ..., header: _Optional[_Union[FinalHeader, _Mapping]] = ..., chain_time_ms: _Optional[int] = ...) -> None: ...
+    available: int
+    is_frozen: bool
+    def __init__(self, exists: _Optional[bool] = ..., balance: _Optional[int] = ..., next_sequence: _Optional[int] = ..., is_closed: _Optional[bool] = ..., account: _Optional[bytes] = ..., shard: _Optional[int] = ..., height: _Optional[int] = ..., master_height: _Optional[int] = ..., proof: _Optional[bytes] = ..., header: _Optional[_Union[FinalHeader, _Mapping]] = ..., chain_time_ms: _Optional[int] = ..., available: _Optional[int] = ..., is_frozen: _Optional[bool] = ...) -> None: ...
 
 class GetAccountsRequest(_message.Message):
     __slots__ = ("addresses", "reader_height")
@@ -516,7 +536,7 @@ class PendingMessage(_message.Message):
     def __init__(self, account: _Optional[bytes] = ..., source_shard: _Optional[int] = ..., source_height: _Optional[int] = ..., source_master_height: _Optional[int] = ..., logical_time: _Optional[int] = ...) -> None: ...
 
 class LedgerEntry(_message.Message):
-    __slots__ = ("kind", "payment_id", "account", "counterparty", "amount", "fee", "reference", "outcome", "shard", "height", "master_height", "logical_time", "chain_time_ms", "emitted_amount", "id", "balance", "transfers", "action")
+    __slots__ = ("kind", "payment_id", "account", "counterparty", "amount", "fee", "reference", "outcome", "shard", "height", "master_height", "logical_time", "chain_time_ms", "emitted_amount", "id", "balance", "transfers", "action", "hold_id", "held_amount", "hold_duration_s", "grant_id", "refunded_payment_id")
     KIND_FIELD_NUMBER: _ClassVar[int]
     PAYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     ACCOUNT_FIELD_NUMBER: _ClassVar[int]
@@ -535,6 +555,11 @@ class LedgerEntry(_message.Message):
     BALANCE_FIELD_NUMBER: _ClassVar[int]
     TRANSFERS_FIELD_NUMBER: _ClassVar[int]
     ACTION_FIELD_NUMBER: _ClassVar[int]
+    HOLD_ID_FIELD_NUMBER: _ClassVar[int]
+    HELD_AMOUNT_FIELD_NUMBER: _ClassVar[int]
+    HOLD_DURATION_S_FIELD_NUMBER: _ClassVar[int]
+    GRANT_ID_FIELD_NUMBER: _ClassVar[int]
+    REFUNDED_PAYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     kind: EntryKind
     payment_id: bytes
     account: bytes
@@ -553,7 +578,12 @@ class LedgerEntry(_message.Message):
     balance: int
     transfers: _containers.RepeatedCompositeFieldContainer[EntryTransfer]
     action: str
-    def __init__(self, kind: _Optional[_Union[EntryKind, str]] = ..., payment_id: _Optional[bytes] = ..., account: _Optional[bytes] = ..., counterparty: _Optional[bytes] = ..., amount: _Optional[int] = ..., fee: _Optional[int] = ..., reference: _Optional[bytes] = ..., outcome: _Optional[str] = ..., shard: _Optional[int] = ..., height: _Optional[int] = ..., master_height: _Optional[int] = ..., logical_time: _Optional[int] = ..., chain_time_ms: _Optional[int] = ..., emitted_amount: _Optional[int] = ..., id: _Optional[bytes] = ..., balance: _Optional[int] = ..., transfers: _Optional[_Iterable[_Union[EntryTransfer, _Mapping]]] = ..., action: _Optional[str] = ...) -> None: ...
+    hold_id: bytes
+    held_amount: int
+    hold_duration_s: int
+    grant_id: bytes
+    refunded_payment_id: bytes
+    def __init__(self, kind: _Optional[_Union[EntryKind, str]] = ..., payment_id: _Optional[bytes] = ..., account: _Optional[bytes] = ..., counterparty: _Optional[bytes] = ..., amount: _Optional[int] = ..., fee: _Optional[int] = ..., reference: _Optional[bytes] = ..., outcome: _Optional[str] = ..., shard: _Optional[int] = ..., height: _Optional[int] = ..., master_height: _Optional[int] = ..., logical_time: _Optional[int] = ..., chain_time_ms: _Optional[int] = ..., emitted_amount: _Optional[int] = ..., id: _Optional[bytes] = ..., balance: _Optional[int] = ..., transfers: _Optional[_Iterable[_Union[EntryTransfer, _Mapping]]] = ..., action: _Optional[str] = ..., hold_id: _Optional[bytes] = ..., held_amount: _Optional[int] = ..., hold_duration_s: _Optional[int] = ..., grant_id: _Optional[bytes] = ..., refunded_payment_id: _Optional[bytes] = ...) -> None: ...
 
 class EntryTransfer(_message.Message):
     __slots__ = ("recipient", "amount")
@@ -564,16 +594,18 @@ class EntryTransfer(_message.Message):
     def __init__(self, recipient: _Optional[bytes] = ..., amount: _Optional[int] = ...) -> None: ...
 
 class PaymentTrace(_message.Message):
-    __slots__ = ("result", "entries", "is_complete", "pending")
+    __slots__ = ("result", "entries", "is_complete", "pending", "related_entries")
     RESULT_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     IS_COMPLETE_FIELD_NUMBER: _ClassVar[int]
     PENDING_FIELD_NUMBER: _ClassVar[int]
+    RELATED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
     result: PaymentResult
     entries: _containers.RepeatedCompositeFieldContainer[LedgerEntry]
     is_complete: bool
     pending: _containers.RepeatedCompositeFieldContainer[PendingMessage]
-    def __init__(self, result: _Optional[_Union[PaymentResult, _Mapping]] = ..., entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., is_complete: _Optional[bool] = ..., pending: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ...) -> None: ...
+    related_entries: _containers.RepeatedCompositeFieldContainer[LedgerEntry]
+    def __init__(self, result: _Optional[_Union[PaymentResult, _Mapping]] = ..., entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., is_complete: _Optional[bool] = ..., pending: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., related_entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ...) -> None: ...
 
 class GetStatementRequest(_message.Message):
     __slots__ = ("address", "cursor", "limit", "newest_first", "from_time_ms", "to_time_ms", "reference")

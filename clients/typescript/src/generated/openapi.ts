@@ -304,6 +304,8 @@ export interface components {
         AccountJson: {
             /** @description The account. */
             address: string;
+            /** @description `balance` less the amounts of `holds`, and at least `"0"`. A frozen account cannot spend it. */
+            available: components["schemas"]["Amount"];
             /** @description `"0"` if the account does not exist. */
             balance: components["schemas"]["Amount"];
             /**
@@ -314,19 +316,31 @@ export interface components {
             /** @description Whether the account has ever been funded. */
             exists: boolean;
             forwarding?: components["schemas"]["ForwardingJson"] | null;
+            freeze?: components["schemas"]["FreezeJson"] | null;
+            /** @description The grants that are active at `chain_time_ms`. */
+            grants: components["schemas"]["GrantJson"][];
             /**
              * Format: int64
              * @description The final block of `shard` that was read.
              */
             height: number;
+            /** @description The holds that reserve money at `chain_time_ms`. */
+            holds: components["schemas"]["HoldJson"][];
             /** @description Whether credits bounce. */
             is_closed: boolean;
+            /** @description Whether the account's debits are stopped. */
+            is_frozen: boolean;
             key_set?: components["schemas"]["KeySetJson"] | null;
             /**
              * Format: int64
              * @description The master block that made `height` final.
              */
             master_height: number;
+            /**
+             * Format: int64
+             * @description The sequence number of the controllers' next order for the account.
+             */
+            next_control_sequence: number;
             /**
              * Format: int64
              * @description The sequence number of the account's next payment with `uses_key_sequence`.
@@ -385,6 +399,19 @@ export interface components {
             /** @description `ok`, `failing` or `unreachable`. */
             state: string;
         };
+        /** @description Reserves an amount for a payee. The payment's id names the hold. */
+        AuthorizeJson: {
+            /** @description At least 1. */
+            amount: components["schemas"]["Amount"];
+            capture_keys?: components["schemas"]["KeySetJson"] | null;
+            /**
+             * Format: int32
+             * @description 1 to 2,678,400, which is 31 days.
+             */
+            duration_s: number;
+            /** @description The payee. */
+            to: string;
+        };
         /** @description A final block with everything that it executed. */
         BlockJson: {
             /** Format: int64 */
@@ -405,6 +432,15 @@ export interface components {
             position?: Record<string, never> | null;
             /** Format: int32 */
             shard: number;
+        };
+        /** @description Takes up to the amount of a hold, and ends it. */
+        CaptureJson: {
+            /** @description From 1 to the hold's amount. */
+            amount: components["schemas"]["Amount"];
+            /** @description The id of the authorization. */
+            hold_id: string;
+            /** @description The hold's payee. */
+            to: string;
         };
         /** @description What a client needs in order to sign. */
         ChainJson: {
@@ -494,8 +530,10 @@ export interface components {
         } | {
             /** @description The account. */
             address: string;
+            available?: components["schemas"]["Amount"] | null;
             /** @description Its balance. */
             balance: components["schemas"]["Amount"];
+            freeze?: components["schemas"]["FreezeJson"] | null;
             /** @description Whether the account does not exist. */
             is_absent?: boolean;
             /** @description Whether credits bounce. */
@@ -537,7 +575,7 @@ export interface components {
         EntryJson: {
             /** @description The account. */
             account: string;
-            /** @description For the account's own payment: what it does, such as `debit`, `close` or `set_keys`. */
+            /** @description For a payment that ran on the account: what it does, such as `debit`, `capture` or `freeze`. */
             action?: string | null;
             /** @description The amount sent or received. */
             amount: components["schemas"]["Amount"];
@@ -555,11 +593,21 @@ export interface components {
             emitted_amount: components["schemas"]["Amount"];
             /** @description The fee of a debit. */
             fee: components["schemas"]["Amount"];
+            /** @description For a debit or refund that a granted key signed: the grant. */
+            grant_id?: string | null;
             /**
              * Format: int64
              * @description The block of `shard` that executed the message.
              */
             height: number;
+            held_amount?: components["schemas"]["Amount"] | null;
+            /**
+             * Format: int64
+             * @description For an executed `authorize`: the last chain time of the hold. Its expiry has no entry.
+             */
+            hold_expires_at_ms?: number | null;
+            /** @description For `authorize`, `capture` and `void`: the hold. */
+            hold_id?: string | null;
             /** @description Unique in the chain, and the same on every indexer. */
             id: string;
             /** @description `debit`, `credit`, `forward`, `bounce`, `mint` or `burn`. */
@@ -574,7 +622,7 @@ export interface components {
              * @description The master block that made `height` final.
              */
             master_height: number;
-            /** @description `executed`, `insufficient_funds`, `credited`, `forwarded` or `bounced`. */
+            /** @description `executed`, `credited`, `forwarded` or `bounced`; or the `reason` of a failed payment, such as `insufficient_funds`. */
             outcome: string;
             /** @description The payment that caused the message. */
             payment_id: string;
@@ -582,6 +630,8 @@ export interface components {
             reference?: string | null;
             /** @description The payment's reference, if it is not text. */
             reference_hex?: string | null;
+            /** @description For `refund`: the payment that it names. */
+            refunded_payment_id?: string | null;
             /**
              * Format: int32
              * @description The account's shard.
@@ -644,6 +694,89 @@ export interface components {
             /** @description The account that receives the share. */
             to: string;
         };
+        /** @description The order that keeps an account frozen. */
+        FreezeJson: {
+            /**
+             * Format: int64
+             * @description The chain time of its execution, in Unix milliseconds.
+             */
+            frozen_at_ms: number;
+            /** @description The id of the order. */
+            id: string;
+            /** @description Its reference, if that is text. */
+            reference?: string | null;
+            /** @description Its reference, if that is not text. */
+            reference_hex?: string | null;
+        };
+        /** @description An active grant. */
+        GrantJson: {
+            /**
+             * Format: int64
+             * @description The last chain time at which it may pay, in Unix milliseconds.
+             */
+            expires_at_ms?: number | null;
+            /** @description The `grant_id` of its payments. */
+            id: string;
+            /** @description The address of the granted key. */
+            key: string;
+            /** @description The most that it can take in one period, fees included. */
+            limit: components["schemas"]["Amount"];
+            /**
+             * Format: int64
+             * @description The sequence number of its next payment.
+             */
+            next_sequence: number;
+            next_sequence_decimal?: components["schemas"]["Amount"] | null;
+            /**
+             * Format: int32
+             * @description The length of a period.
+             */
+            period_s: number;
+            /** @description What is left of `limit` in the current period. */
+            remaining: components["schemas"]["Amount"];
+            /**
+             * Format: int64
+             * @description The chain time at which the next period starts.
+             */
+            renews_at_ms: number;
+            /** @description The only account that it may pay. */
+            to?: string | null;
+        };
+        /** @description What a granted key may pay. */
+        GrantTermsJson: {
+            /**
+             * Format: int64
+             * @description The last chain time at which it may pay, in Unix milliseconds, below 2^53.
+             */
+            expires_at_ms?: number | null;
+            /** @description The address of the key. */
+            key: string;
+            /** @description The most that it can take in one period, fees included. At least 1. */
+            limit: components["schemas"]["Amount"];
+            /**
+             * Format: int32
+             * @description The length of a period, at least 1.
+             */
+            period_s: number;
+            /** @description The only account that it may pay. */
+            to?: string | null;
+        };
+        /** @description A hold that has neither ended nor expired. */
+        HoldJson: {
+            /** @description The reserved amount. */
+            amount: components["schemas"]["Amount"];
+            /** @description The keys that capture or void it. */
+            capture_keys: components["schemas"]["KeySetJson"];
+            /**
+             * Format: int64
+             * @description The last chain time at which it can be captured, in Unix milliseconds.
+             */
+            expires_at_ms: number;
+            /** @description The id of its authorization. */
+            id: string;
+            /** @description The payee. */
+            to: string;
+        };
         /** @description How far one indexer has got. */
         IndexerStatusJson: {
             /**
@@ -674,13 +807,16 @@ export interface components {
             threshold: number;
         };
         /**
-         * @description A signed payment. It has exactly one of `transfers`, `close`, `forwarding`, `mint`, `burn` and
-         *     `set_keys`, and one of `signature` and `signers`.
+         * @description A signed payment. It has exactly one of `transfers`, `close`, `forwarding`, `mint`, `burn`, `set_keys`,
+         *     `authorize`, `capture`, `void`, `refund`, `grant`, `revoke`, `freeze`, `unfreeze` and `seize`,
+         *     and one of `signature` and `signers`.
          */
         PaymentJson: {
             /** @description Whether any sequence number from the sender's next upwards is accepted. */
             allow_gaps?: boolean;
+            authorize?: components["schemas"]["AuthorizeJson"] | null;
             burn?: components["schemas"]["Amount"] | null;
+            capture?: components["schemas"]["CaptureJson"] | null;
             /** @description The chain that the payment is signed for. */
             chain_id: string;
             /** @description Closes the sender for good: later credits bounce. */
@@ -692,8 +828,13 @@ export interface components {
             expires_at_ms: number;
             expires_at_ms_decimal?: components["schemas"]["Amount"] | null;
             forwarding?: components["schemas"]["ForwardingJson"] | null;
-            /** @description The paying account. */
+            /** @description Stops the sender's debits. The controllers sign. */
+            freeze?: boolean;
+            /** @description The account on which the payment runs: the payer of a capture, and the subject of a controller's order. */
             from: string;
+            grant?: components["schemas"]["GrantTermsJson"] | null;
+            /** @description With `transfers` or `refund`: the grant whose key signs. */
+            grant_id?: string | null;
             /** @description The payment id. Optional in a request, where it is checked against the other fields. */
             id?: string | null;
             max_fee?: components["schemas"]["Amount"] | null;
@@ -703,9 +844,12 @@ export interface components {
             reference?: string | null;
             /** @description The reference, if it is not text. */
             reference_hex?: string | null;
+            refund?: components["schemas"]["RefundJson"] | null;
+            revoke?: components["schemas"]["RevokeJson"] | null;
+            seize?: components["schemas"]["TransferJson"] | null;
             /**
              * Format: int64
-             * @description The sender's next sequence number; an account starts at 0.
+             * @description The next number of the sender, of its grant or of its controllers; each starts at 0. In a capture or void, 0.
              */
             sequence: number;
             sequence_decimal?: components["schemas"]["Amount"] | null;
@@ -716,8 +860,11 @@ export interface components {
             signers?: components["schemas"]["SignerJson"][];
             /** @description 1 to 255 transfers. */
             transfers?: components["schemas"]["TransferJson"][] | null;
+            /** @description Ends a freeze. The controllers sign. */
+            unfreeze?: boolean;
             /** @description With `set_keys`, or once `next_sequence` is 2^64 - 1: whether `sequence` is the account's `next_key_sequence`. */
             uses_key_sequence?: boolean;
+            void?: components["schemas"]["VoidJson"] | null;
         };
         /** @description A claim with its evidence. Its JSON form is the proof file. */
         Proof: {
@@ -734,6 +881,15 @@ export interface components {
              * @description 3. Releases up to 0.6.0 wrote 1 or 2.
              */
             format_version: number;
+        };
+        /** @description A transfer that names the payment which it returns. */
+        RefundJson: {
+            /** @description At least 1. */
+            amount: components["schemas"]["Amount"];
+            /** @description The returned payment or capture. */
+            payment_id: string;
+            /** @description The account to credit. */
+            to: string;
         };
         /** @description What is known about a payment. */
         ResultJson: {
@@ -788,6 +944,11 @@ export interface components {
              *     transfer with other signers or another `max_fee`.
              */
             superseding_id?: string;
+        };
+        /** @description Ends the grant of a key. */
+        RevokeJson: {
+            /** @description The address of the key. */
+            key: string;
         };
         /** @description The blocks whose chain time is in one interval of 1.2 s. */
         Sample: {
@@ -933,6 +1094,11 @@ export interface components {
             entries: components["schemas"]["EntryJson"][];
             /** @description Whether no message of the payment is still in flight. */
             is_complete: boolean;
+            /**
+             * @description The debits of the refunds that name the payment and come from one of its recipients; for an
+             *     authorization, its capture or void. At most 1,000.
+             */
+            related_entries: components["schemas"]["EntryJson"][];
             /** @description The payment's result. */
             result: components["schemas"]["ResultJson"];
         };
@@ -942,6 +1108,11 @@ export interface components {
             amount: components["schemas"]["Amount"];
             /** @description The account to credit. */
             to: string;
+        };
+        /** @description Ends a hold without a payment. */
+        VoidJson: {
+            /** @description The id of the authorization. */
+            hold_id: string;
         };
     };
     responses: never;

@@ -343,7 +343,9 @@ impl ShardAuditor {
             .entry(key.master_height)
             .or_insert(header.chain_time_ms);
         let transfer = Transfer::decode(message.payload)?;
-        let outcome = self.ledger.apply_transfer(account, &transfer);
+        let outcome = self
+            .ledger
+            .apply_transfer(account, &transfer, header.chain_time_ms);
         // The bounce of a forwarded share does not change the payment's result.
         let id_prefix = (transfer.hops == 0).then(|| get_id_prefix(&transfer.payment_id));
         if outcome == Outcome::Bounced {

@@ -80,7 +80,9 @@ impl VerifiedEvidence {
         }
         Some(match decide_payment(leaf, payment, block.chain_time_ms)? {
             Verdict::Executed => describe_execution(PaymentStatus::Debited, Reason::None),
-            Verdict::Failed => describe_execution(PaymentStatus::Failed, Reason::InsufficientFunds),
+            Verdict::Failed => {
+                describe_execution(PaymentStatus::Failed, Reason::from_failure(leaf.outcome))
+            }
             Verdict::Superseded => PaymentResult {
                 superseding_id: leaf.id.0.to_vec().into(),
                 ..create_result(PaymentStatus::Superseded, block)

@@ -5,7 +5,7 @@ use rubicon_types::Address;
 use serde::Serialize;
 use utoipa::ToSchema;
 
-use super::{Amount, ForwardingJson, KeySetJson, integer};
+use super::{Amount, ForwardingJson, FreezeJson, GrantJson, HoldJson, KeySetJson, integer};
 use crate::proto::GetAccountResponse;
 
 /// An account in the final state.
@@ -18,6 +18,8 @@ pub struct AccountJson {
     pub exists: bool,
     /// `"0"` if the account does not exist.
     pub balance: Amount,
+    /// `balance` less the amounts of `holds`, and at least `"0"`. A frozen account cannot spend it.
+    pub available: Amount,
     /// The sequence number of the account's next payment.
     pub next_sequence: u64,
     /// `next_sequence` as a string, if it is 2^53 or more.
@@ -25,6 +27,17 @@ pub struct AccountJson {
     pub next_sequence_decimal: Option<Amount>,
     /// The sequence number of the account's next payment with `uses_key_sequence`.
     pub next_key_sequence: u64,
+    /// The sequence number of the controllers' next order for the account.
+    pub next_control_sequence: u64,
+    /// Whether the account's debits are stopped.
+    pub is_frozen: bool,
+    /// The order that froze it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub freeze: Option<FreezeJson>,
+    /// The holds that reserve money at `chain_time_ms`.
+    pub holds: Vec<HoldJson>,
+    /// The grants that are active at `chain_time_ms`.
+    pub grants: Vec<GrantJson>,
     /// Whether credits bounce.
     pub is_closed: bool,
     /// The account's forwarding rule.
@@ -47,6 +60,7 @@ impl AccountJson {
     /// Describes the account at `address`.
     pub fn new(address: Address, account: &GetAccountResponse) -> Self {
         let state = Account::from_bytes(&account.account).unwrap_or_default();
+        let time_ms = account.chain_time_ms;
         Self {
             address,
             exists: account.exists,
@@ -54,6 +68,17 @@ impl AccountJson {
             next_sequence: account.next_sequence,
             next_sequence_decimal: integer::to_decimal(account.next_sequence),
             next_key_sequence: state.next_key_sequence(),
+            available: Amount(account.balance.saturating_sub(state.sum_holds(time_ms))),
+            next_control_sequence: state.next_control_sequence(),
+            is_frozen: state.is_frozen(),
+            freeze: state.freeze().map(FreezeJson::from),
+            holds: (state.list_holds(time_ms))
+                .filter_map(|hold| HoldJson::new(&state, &hold))
+                .collect(),
+            grants: (state.list_grants(time_ms))
+                .filter(|grant| grant.is_active)
+                .map(GrantJson::from)
+                .collect(),
             is_closed: account.is_closed,
             forwarding: state.forwarding().map(|rule| ForwardingJson {
                 to: rule.target,

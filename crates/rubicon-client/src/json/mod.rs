@@ -4,6 +4,7 @@
 
 mod account;
 mod block;
+mod delegated;
 pub(crate) mod integer;
 mod payment;
 mod result;
@@ -13,6 +14,10 @@ mod supply;
 
 pub use account::AccountJson;
 pub use block::BlockJson;
+pub use delegated::{
+    AuthorizeJson, CaptureJson, FreezeJson, GrantJson, GrantTermsJson, HoldJson, RefundJson,
+    RevokeJson, VoidJson,
+};
 pub use payment::{
     Amount, ForwardingJson, KeySetJson, PaymentJson, SignerJson, TransferJson, format_reference,
 };

@@ -7,12 +7,14 @@
 
 use std::{fmt, str::FromStr};
 
-use rubicon_ledger::{Action, KeySet, PaymentContent, Recipient, SignedPayment};
+use rubicon_ledger::{Action, Counter, KeySet, PaymentContent, Recipient, SignedPayment};
 use rubicon_types::{Address, DecodeError, Hash, Signature};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use utoipa::ToSchema;
 
-use super::integer;
+use super::{
+    AuthorizeJson, CaptureJson, GrantTermsJson, RefundJson, RevokeJson, VoidJson, integer,
+};
 
 /// A whole number of the smallest unit, as a decimal string.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, ToSchema)]
@@ -109,6 +111,12 @@ impl From<KeySet> for KeySetJson {
     }
 }
 
+impl From<&KeySetJson> for KeySet {
+    fn from(json: &KeySetJson) -> Self {
+        Self::new(json.threshold, json.keys.clone())
+    }
+}
+
 /// One signer of a payment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -122,8 +130,9 @@ pub struct SignerJson {
     pub signature: Option<Signature>,
 }
 
-/// A signed payment. It has exactly one of `transfers`, `close`, `forwarding`, `mint`, `burn` and
-/// `set_keys`, and one of `signature` and `signers`.
+/// A signed payment. It has exactly one of `transfers`, `close`, `forwarding`, `mint`, `burn`, `set_keys`,
+/// `authorize`, `capture`, `void`, `refund`, `grant`, `revoke`, `freeze`, `unfreeze` and `seize`,
+/// and one of `signature` and `signers`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PaymentJson {
@@ -134,10 +143,10 @@ pub struct PaymentJson {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
     pub id: Option<Hash>,
-    /// The paying account.
+    /// The account on which the payment runs: the payer of a capture, and the subject of a controller's order.
     #[schema(value_type = String)]
     pub from: Address,
-    /// The sender's next sequence number; an account starts at 0.
+    /// The next number of the sender, of its grant or of its controllers; each starts at 0. In a capture or void, 0.
     #[serde(deserialize_with = "integer::deserialize")]
     pub sequence: u64,
     /// `sequence` as a string, if it is 2^53 or more. In a request, `sequence` may be a string itself.
@@ -185,6 +194,37 @@ pub struct PaymentJson {
     /// Replaces the keys that control the sender.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub set_keys: Option<KeySetJson>,
+    /// Creates a hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub authorize: Option<AuthorizeJson>,
+    /// Pays from a hold. Its capture keys sign.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capture: Option<CaptureJson>,
+    /// Ends a hold. Its capture keys sign.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub void: Option<VoidJson>,
+    /// Returns money of an earlier payment.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub refund: Option<RefundJson>,
+    /// Lets another key pay.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub grant: Option<GrantTermsJson>,
+    /// Ends a grant.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revoke: Option<RevokeJson>,
+    /// With `transfers` or `refund`: the grant whose key signs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>)]
+    pub grant_id: Option<Hash>,
+    /// Stops the sender's debits. The controllers sign.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub freeze: bool,
+    /// Ends a freeze. The controllers sign.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub unfreeze: bool,
+    /// Transfers from a frozen sender. The controllers sign.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seize: Option<TransferJson>,
     /// The Ed25519 signature of the key whose address is `from`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     #[schema(value_type = Option<String>)]
@@ -218,6 +258,19 @@ impl PaymentJson {
             mint: None,
             burn: None,
             set_keys: None,
+            authorize: None,
+            capture: None,
+            void: None,
+            refund: None,
+            grant: None,
+            revoke: None,
+            grant_id: match payment.counter() {
+                Counter::Grant(id) => Some(id),
+                Counter::Payments | Counter::Keys | Counter::Hold(_) | Counter::Control => None,
+            },
+            freeze: false,
+            unfreeze: false,
+            seize: None,
             signature: None,
             signers: Vec::new(),
         };
@@ -233,9 +286,36 @@ impl PaymentJson {
             false => json.signature = Some(payment.signature()),
         }
         match payment.action() {
-            Action::Transfers(recipients) => {
+            Action::Transfers(recipients) | Action::GrantedTransfers { recipients, .. } => {
                 json.transfers = Some(recipients.into_iter().map(TransferJson::from).collect());
             }
+            Action::Authorize(terms) => json.authorize = Some(terms.into()),
+            Action::Capture { hold_id, recipient } => {
+                let TransferJson { to, amount } = recipient.into();
+                json.capture = Some(CaptureJson {
+                    hold_id,
+                    to,
+                    amount,
+                });
+            }
+            Action::Void { hold_id } => json.void = Some(VoidJson { hold_id }),
+            Action::Refund {
+                payment_id,
+                recipient,
+                ..
+            } => {
+                let TransferJson { to, amount } = recipient.into();
+                json.refund = Some(RefundJson {
+                    payment_id,
+                    to,
+                    amount,
+                });
+            }
+            Action::Grant(terms) => json.grant = Some(terms.into()),
+            Action::Revoke { key } => json.revoke = Some(RevokeJson { key }),
+            Action::Freeze => json.freeze = true,
+            Action::Unfreeze => json.unfreeze = true,
+            Action::Seize(recipient) => json.seize = Some(recipient.into()),
             Action::Close => json.close = true,
             Action::Mint(recipient) => json.mint = Some(recipient.into()),
             Action::Burn(amount) => json.burn = Some(Amount(amount)),
@@ -296,9 +376,19 @@ impl PaymentJson {
         Ok(json)
     }
 
-    /// The transfers, or the mint.
-    pub fn list_credits(&self) -> impl Iterator<Item = &TransferJson> {
-        self.transfers.iter().flatten().chain(&self.mint)
+    /// The credits that the payment emits if it is executed.
+    pub fn list_credits(&self) -> impl Iterator<Item = TransferJson> {
+        let captured = (self.capture.iter()).map(|capture| (capture.to, capture.amount));
+        let refunded = self.refund.iter().map(|refund| (refund.to, refund.amount));
+        let others = self
+            .transfers
+            .iter()
+            .flatten()
+            .chain(&self.mint)
+            .chain(&self.seize);
+        (captured.chain(refunded))
+            .map(|(to, amount)| TransferJson { to, amount })
+            .chain(others.cloned())
     }
 
     fn attach_signatures(&self, signatures: Vec<Signature>) -> Result<SignedPayment, DecodeError> {
@@ -317,6 +407,12 @@ impl PaymentJson {
             reference: self.parse_reference()?,
             action: self.parse_action()?,
         };
+        if self.uses_key_sequence && content.action.get_delegated_counter().is_some() {
+            return Err(DecodeError(
+                "uses_key_sequence excludes capture, void, grant_id, freeze, unfreeze and seize"
+                    .to_owned(),
+            ));
+        }
         let signers = Vec::from_iter(self.signers.iter().map(|signer| signer.key));
         content.seal_with_signers(&self.chain_id, &signers, |_| signatures)
     }
@@ -355,14 +451,40 @@ impl PaymentJson {
             }),
             self.mint.as_ref().map(|mint| Action::Mint(mint.into())),
             self.burn.map(|amount| Action::Burn(amount.0)),
-            (self.set_keys.clone())
-                .map(|set| Action::SetKeys(KeySet::new(set.threshold, set.keys))),
+            (self.set_keys.as_ref()).map(|set| Action::SetKeys(set.into())),
+            (self.authorize.as_ref()).map(|terms| Action::Authorize(terms.into())),
+            self.capture.as_ref().map(|capture| Action::Capture {
+                hold_id: capture.hold_id,
+                recipient: Recipient {
+                    address: capture.to,
+                    amount: capture.amount.0,
+                },
+            }),
+            (self.void.as_ref()).map(|void| Action::Void {
+                hold_id: void.hold_id,
+            }),
+            self.refund.as_ref().map(|refund| Action::Refund {
+                payment_id: refund.payment_id,
+                recipient: Recipient {
+                    address: refund.to,
+                    amount: refund.amount.0,
+                },
+                grant_id: None,
+            }),
+            self.grant.as_ref().map(|terms| Action::Grant(terms.into())),
+            (self.revoke.as_ref()).map(|revoke| Action::Revoke { key: revoke.key }),
+            self.freeze.then_some(Action::Freeze),
+            self.unfreeze.then_some(Action::Unfreeze),
+            self.seize.as_ref().map(|seize| Action::Seize(seize.into())),
         ];
         let mut actions = actions.into_iter().flatten();
-        match (actions.next(), actions.next()) {
-            (Some(action), None) => Ok(action),
+        match (actions.next(), actions.next(), self.grant_id) {
+            (Some(action), None, None) => Ok(action),
+            (Some(action), None, Some(grant_id)) => (action.into_granted(grant_id))
+                .ok_or_else(|| DecodeError("grant_id requires transfers or refund".to_owned())),
             _ => Err(DecodeError(
-                "expected exactly one of transfers, close, forwarding, mint, burn and set_keys"
+                "expected exactly one of transfers, close, forwarding, mint, burn, set_keys, authorize, \
+                 capture, void, refund, grant, revoke, freeze, unfreeze and seize"
                     .to_owned(),
             )),
         }

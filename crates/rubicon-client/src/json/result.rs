@@ -103,11 +103,11 @@ fn get_proved_fee(result: &PaymentResult) -> Option<Amount> {
 }
 
 fn describe_execution(result: &PaymentResult, action: &Action) -> Option<&'static str> {
-    let fee_failure = "the balance is below the fee";
+    let fee_failure = "the available balance is below the fee";
     let (success, failure) = match action {
-        Action::Transfers(_) => (
+        Action::Transfers(_) | Action::GrantedTransfers { .. } | Action::Refund { .. } => (
             "the debit is final, and every recipient took its amount",
-            "the balance is below the amounts plus the fee",
+            "the available balance is below the amounts plus the fee",
         ),
         Action::Mint(_) => (
             "the money was created, and the recipient took it",
@@ -123,6 +123,23 @@ fn describe_execution(result: &PaymentResult, action: &Action) -> Option<&'stati
         ),
         Action::SetForwarding { .. } => ("the forwarding rule was changed", fee_failure),
         Action::SetKeys(_) => ("the account's keys were replaced", fee_failure),
+        Action::Authorize(_) => (
+            "the amount is held for the payee",
+            "the available balance is below the amount plus the fees",
+        ),
+        Action::Capture { .. } => (
+            "the payee took the amount, and the rest of the hold was released",
+            "a seizure has left less than the amount, and the hold has ended",
+        ),
+        Action::Void { .. } => ("the hold was released", fee_failure),
+        Action::Grant(_) => ("the key may pay up to the limit", fee_failure),
+        Action::Revoke { .. } => ("the grant has ended", fee_failure),
+        Action::Freeze => ("the account is frozen", fee_failure),
+        Action::Unfreeze => ("the account is not frozen", fee_failure),
+        Action::Seize(_) => (
+            "the amount was seized, and the recipient took it",
+            "the balance is below the amount",
+        ),
     };
     match (result.status(), result.reason()) {
         (PaymentStatus::Settled, _) if !result.is_credit_unproved => Some(success),
@@ -182,7 +199,7 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
             "history unavailable: no recent block has the payment, and no indexer answered"
         }
         Reason::InsufficientFunds => {
-            "the balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
+            "the available balance is below the amounts plus the fee, or the sender may not mint or burn the amount"
         }
         Reason::Dropped => {
             "a recovery dropped this payment or one that it resembles, and it could now pay twice; it is void once it has expired"
@@ -190,6 +207,20 @@ fn describe_reason(reason: Reason) -> Option<&'static str> {
         Reason::FeeTooHigh => {
             "the chain's fee exceeds the payment's max_fee, or, if it has none, ten times the lowest fee of the last 24 hours"
         }
+        Reason::NotPermitted => {
+            "the hold or grant has ended or is unknown, or it does not cover the recipient or the amount"
+        }
+        Reason::AccountFrozen => {
+            "the account is frozen; if it is unfrozen before expires_at_ms, the payment can still execute"
+        }
+        Reason::HoldExpired => "the hold had expired, so nothing was captured",
+        Reason::LimitExceeded => {
+            "the amounts plus the fee exceed what is left of the grant's limit in this period"
+        }
+        Reason::TooManyHolds => "the account has 64 unexpired holds, which is the limit",
+        Reason::TooManyGrants => "the account has 32 active grants, which is the limit",
+        Reason::NoActiveGrant => "the key has no active grant",
+        Reason::NotFrozen => "only a frozen account can be seized from",
         Reason::SenderClosed => "the sender's account is closed",
         Reason::InvalidOperation => "the action is not allowed on this account",
     })

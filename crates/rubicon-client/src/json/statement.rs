@@ -14,7 +14,7 @@ pub struct EntryJson {
     pub id: String,
     /// `debit`, `credit`, `forward`, `bounce`, `mint` or `burn`.
     pub kind: String,
-    /// For the account's own payment: what it does, such as `debit`, `close` or `set_keys`.
+    /// For a payment that ran on the account: what it does, such as `debit`, `capture` or `freeze`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub action: Option<String>,
     /// The payment that caused the message.
@@ -40,13 +40,28 @@ pub struct EntryJson {
     /// The transfers of a debit that has more than one.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub transfers: Vec<TransferJson>,
+    /// For `authorize`, `capture` and `void`: the hold.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_id: Option<String>,
+    /// For `authorize`: what it asks to reserve for `counterparty`. That stays in the balance, so `amount` is 0.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub held_amount: Option<Amount>,
+    /// For an executed `authorize`: the last chain time of the hold. Its expiry has no entry.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub hold_expires_at_ms: Option<u64>,
+    /// For a debit or refund that a granted key signed: the grant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub grant_id: Option<String>,
+    /// For `refund`: the payment that it names.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub refunded_payment_id: Option<String>,
     /// The payment's reference, if it is text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference: Option<String>,
     /// The payment's reference, if it is not text.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reference_hex: Option<String>,
-    /// `executed`, `insufficient_funds`, `credited`, `forwarded` or `bounced`.
+    /// `executed`, `credited`, `forwarded` or `bounced`; or the `reason` of a failed payment, such as `insufficient_funds`.
     pub outcome: String,
     /// The account's shard.
     pub shard: u32,
@@ -69,7 +84,15 @@ impl From<&LedgerEntry> for EntryJson {
             to: parse_address(&transfer.recipient).unwrap_or_default(),
             amount: Amount(transfer.amount),
         });
+        let format_id = |id: &[u8]| (!id.is_empty()).then(|| hex::encode(id));
+        let hold_duration_ms = u64::from(entry.hold_duration_s) * 1000;
         Self {
+            hold_id: format_id(&entry.hold_id),
+            held_amount: (entry.held_amount > 0).then_some(Amount(entry.held_amount)),
+            hold_expires_at_ms: (hold_duration_ms > 0 && entry.outcome == "executed")
+                .then(|| entry.chain_time_ms.saturating_add(hold_duration_ms)),
+            grant_id: format_id(&entry.grant_id),
+            refunded_payment_id: format_id(&entry.refunded_payment_id),
             id: hex::encode(&entry.id),
             kind: kind.to_lowercase(),
             action: (!entry.action.is_empty()).then(|| entry.action.clone()),
@@ -190,6 +213,9 @@ pub struct TraceJson {
     pub entries: Vec<EntryJson>,
     /// Whether no message of the payment is still in flight.
     pub is_complete: bool,
+    /// The debits of the refunds that name the payment and come from one of its recipients; for an
+    /// authorization, its capture or void. At most 1,000.
+    pub related_entries: Vec<EntryJson>,
 }
 
 impl From<&PaymentTrace> for TraceJson {
@@ -197,6 +223,7 @@ impl From<&PaymentTrace> for TraceJson {
         Self {
             result: (&trace.result.clone().unwrap_or_default()).into(),
             entries: trace.entries.iter().map(EntryJson::from).collect(),
+            related_entries: trace.related_entries.iter().map(EntryJson::from).collect(),
             is_complete: trace.is_complete,
         }
     }

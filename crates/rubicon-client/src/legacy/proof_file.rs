@@ -65,7 +65,7 @@ impl Verifier {
         let values = (!is_absent).then_some(&plain);
         let issuance = Issuance { minted, burned };
         Ok((
-            self.claim_balance(address, values, extension.is_closed, issuance),
+            self.claim_balance(address, values, extension.is_closed, issuance, &block),
             block,
         ))
     }

@@ -16,7 +16,7 @@ use crate::{
         AccountEvidence, ClaimedBlock, CreditTracker, Evidence, ProofError, SettlementEvidence,
         Verifier, check_condition,
     },
-    json::{Amount, PaymentJson, ResultJson, SupplyJson, integer},
+    json::{Amount, FreezeJson, PaymentJson, ResultJson, SupplyJson, integer},
     legacy::LAST_OLD_FORMAT_VERSION,
     proto::{PaymentResult, PaymentStatus, Receipt},
 };
@@ -72,6 +72,12 @@ pub enum Claim {
         is_absent: bool,
         /// Its balance.
         balance: Amount,
+        /// Its balance less its holds, if it has any.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        available: Option<Amount>,
+        /// The order that keeps it frozen.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        freeze: Option<Box<FreezeJson>>,
         /// Its next sequence number.
         #[serde(deserialize_with = "integer::deserialize")]
         next_sequence: u64,
@@ -268,18 +274,20 @@ impl Verifier {
         let is_closed = account.is_some_and(Account::is_closed);
         let issuance = account.map(Account::issuance).unwrap_or_default();
         Ok((
-            self.claim_balance(proved.address, account, is_closed, issuance),
+            self.claim_balance(proved.address, account, is_closed, issuance, &proved.block),
             proved.block,
         ))
     }
 
-    /// The claim about `address`. Of `account`, it takes only the balance and the sequence number.
+    /// The claim about `address`. Of `account`, it takes the balance, the sequence number, and the
+    /// holds and the freeze after `block`.
     pub(crate) fn claim_balance(
         &self,
         address: Address,
         account: Option<&Account>,
         is_closed: bool,
         issuance: Issuance,
+        block: &ClaimedBlock,
     ) -> Claim {
         let fee_pool = get_fee_pool(self.get_shard(&address));
         let is_issuer = issuance != Issuance::default() && address != fee_pool;
@@ -288,6 +296,11 @@ impl Verifier {
             address,
             is_absent: account.is_none(),
             balance: Amount(account.map_or(0, |account| account.balance)),
+            available: (account.filter(|account| account.sum_holds(block.chain_time_ms) > 0))
+                .map(|account| Amount(account.compute_available(block.chain_time_ms))),
+            freeze: account
+                .and_then(Account::freeze)
+                .map(|order| Box::new(order.into())),
             next_sequence,
             next_sequence_decimal: integer::to_decimal(next_sequence),
             is_closed,

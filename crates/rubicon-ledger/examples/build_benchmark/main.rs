@@ -92,6 +92,7 @@ fn create_engine(shard_count: u8, execution_rounds: u32, limits: Limits) -> Paym
     let executor = Payments {
         issuer: None,
         fee_account: None,
+        controllers: None,
         opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
         fee: 1,
         min_expiry_without_max_fee_ms: 0,

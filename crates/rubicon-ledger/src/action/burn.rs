@@ -3,7 +3,7 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{Action, ActionContext, ActionRules};
-use crate::{Account, BalanceKind, content::check_range, posting::Movement};
+use crate::{Account, BalanceKind, Outcome, content::check_range, posting::Movement};
 
 pub(super) struct Burn(u64);
 
@@ -27,11 +27,7 @@ impl ActionRules<'_> for Burn {
         ));
     }
 
-    fn list_addresses(&self) -> impl Iterator<Item = Address> {
-        std::iter::empty()
-    }
-
-    fn apply_to(self, account: &mut Account, context: &ActionContext) -> bool {
+    fn apply_to(self, account: &mut Account, context: &ActionContext<'_>) -> Result<(), Outcome> {
         let mut issuance = account.issuance();
         issuance.burned += u128::from(self.0);
         context.store_issuance(account, issuance)

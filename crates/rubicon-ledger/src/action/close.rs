@@ -1,9 +1,9 @@
 //! [`Action::Close`], which has no fields.
 
-use rubicon_types::{Address, ByteReader, DecodeError};
+use rubicon_types::{ByteReader, DecodeError};
 
 use super::{Action, ActionContext, ActionRules};
-use crate::{Account, extension::Closed, posting::Movement};
+use crate::{Account, Outcome, extension::Closed};
 
 pub(super) struct Close;
 
@@ -18,14 +18,8 @@ impl ActionRules<'_> for Close {
         Action::Close
     }
 
-    fn visit_movements(&self, _sender: Address, _visit: impl FnMut(Movement)) {}
-
-    fn list_addresses(&self) -> impl Iterator<Item = Address> {
-        std::iter::empty()
-    }
-
-    fn apply_to(self, account: &mut Account, _context: &ActionContext) -> bool {
+    fn apply_to(self, account: &mut Account, _context: &ActionContext<'_>) -> Result<(), Outcome> {
         account.extensions.set(Some(Closed));
-        true
+        Ok(())
     }
 }

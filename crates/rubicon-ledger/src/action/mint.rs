@@ -3,7 +3,7 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{Action, ActionContext, ActionRules, RECIPIENT_BYTES, transfers::read_recipients};
-use crate::{Account, BalanceKind, Recipient, posting::Movement};
+use crate::{Account, BalanceKind, Outcome, Recipient, posting::Movement};
 
 pub(super) struct Mint<'a>(&'a [[u8; RECIPIENT_BYTES]]);
 
@@ -36,11 +36,7 @@ impl<'a> ActionRules<'a> for Mint<'a> {
         ));
     }
 
-    fn list_addresses(&self) -> impl Iterator<Item = Address> {
-        std::iter::once(self.get_recipient().address)
-    }
-
-    fn apply_to(self, account: &mut Account, context: &ActionContext) -> bool {
+    fn apply_to(self, account: &mut Account, context: &ActionContext<'_>) -> Result<(), Outcome> {
         let mut issuance = account.issuance();
         issuance.minted += u128::from(self.get_recipient().amount);
         context.store_issuance(account, issuance)

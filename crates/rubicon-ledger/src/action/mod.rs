@@ -3,20 +3,30 @@
 
 mod burn;
 mod close;
+mod controls;
+mod grants;
+mod holds;
 mod mint;
+mod refund;
 mod set_forwarding;
 mod set_keys;
 mod transfers;
 
-use rubicon_types::{Address, ByteReader, DecodeError, Issuer};
+use rubicon_types::{Address, ByteReader, DecodeError, Hash, Issuer};
 
 pub(crate) use self::transfers::RECIPIENT_BYTES;
-pub use self::transfers::{MAX_TRANSFERS, Recipient};
+pub use self::{
+    grants::GrantTerms,
+    holds::HoldTerms,
+    transfers::{MAX_TRANSFERS, Recipient},
+};
 use crate::{
-    Account, Counter, Issuance, KeySet, SignedPayment, content::check_range, posting::Movement,
+    Account, BalanceKind, Counter, Issuance, KeySet, Outcome, SignedPayment, content::check_range,
+    posting::Movement,
 };
 
-/// What a payment does. It costs the chain's fee once per transfer, or once for the other actions.
+/// What a payment does. It costs the chain's fee once per transfer, or once for another action,
+/// unless the variant says otherwise.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Action {
     /// Debits the sender and emits one credit per recipient, in order.
@@ -35,8 +45,51 @@ pub enum Action {
     /// Destroys this amount of the sender's balance. It is free for the issuer, and fails for any
     /// other sender.
     Burn(u64),
-    /// Replaces the keys that control the sender.
+    /// Replaces the keys that control the sender. With `uses_key_sequence`, it also revokes every grant.
     SetKeys(KeySet),
+    /// Creates a hold, whose id is that of this payment. It costs two fees.
+    Authorize(HoldTerms),
+    /// Pays up to the amount of a hold to its payee, and ends the hold. The capture keys sign it, and it is free.
+    Capture {
+        /// The hold.
+        hold_id: Hash,
+        /// The hold's payee, and the amount to take.
+        recipient: Recipient,
+    },
+    /// Ends a hold. The capture keys sign it, and it is free.
+    Void {
+        /// The hold.
+        hold_id: Hash,
+    },
+    /// A transfer that names the payment which it returns. The chain does not check that payment.
+    Refund {
+        /// The returned payment.
+        payment_id: Hash,
+        /// Usually the sender of that payment, and at most its amount.
+        recipient: Recipient,
+        /// The grant whose key signs, if the sender's own keys do not.
+        grant_id: Option<Hash>,
+    },
+    /// Creates a grant, whose id is that of this payment, or replaces the terms of the key's active one.
+    Grant(GrantTerms),
+    /// Ends the active grant of a key.
+    Revoke {
+        /// The key.
+        key: Address,
+    },
+    /// Transfers that the key of a grant signs.
+    GrantedTransfers {
+        /// The grant.
+        grant_id: Hash,
+        /// As in [`Transfers`](Self::Transfers).
+        recipients: Vec<Recipient>,
+    },
+    /// Stops the sender's debits, and creates it if it does not exist. The controllers sign it, and it is free.
+    Freeze,
+    /// Ends a freeze. The controllers sign it, and it is free.
+    Unfreeze,
+    /// Transfers from a frozen sender, even what holds reserve. The controllers sign it, and it is free.
+    Seize(Recipient),
 }
 
 /// The variant of an [`Action`]. The discriminant is its tag in a payment.
@@ -50,6 +103,16 @@ pub enum ActionKind {
     Mint = 3,
     Burn = 4,
     SetKeys = 5,
+    Authorize = 6,
+    Capture = 7,
+    Void = 8,
+    Refund = 9,
+    Grant = 10,
+    Revoke = 11,
+    GrantedTransfers = 12,
+    Freeze = 13,
+    Unfreeze = 14,
+    Seize = 15,
 }
 
 /// Evaluates `$body` with `$rules` naming the [`ActionRules`] of `$kind`.
@@ -61,7 +124,17 @@ macro_rules! with_rules {
             SetForwarding: set_forwarding::SetForwarding,
             Mint: mint::Mint<'a>,
             Burn: burn::Burn,
-            SetKeys: set_keys::SetKeys
+            SetKeys: set_keys::SetKeys,
+            Authorize: holds::HoldTerms,
+            Capture: holds::Capture<'a>,
+            Void: holds::Void,
+            Refund: refund::Refund<'a>,
+            Grant: grants::GrantTerms,
+            Revoke: grants::Revoke,
+            GrantedTransfers: grants::GrantedTransfers<'a>,
+            Freeze: controls::SetFrozen<true>,
+            Unfreeze: controls::SetFrozen<false>,
+            Seize: controls::Seize<'a>
         )
     };
     (@match $kind:expr, $rules:ident, $body:expr, $($variant:ident: $type:ty),*) => {
@@ -96,10 +169,34 @@ trait ActionRules<'a>: Sized {
     }
 
     /// Visits the money that the action of `sender` moves if it is executed, without the fee.
-    fn visit_movements(&self, sender: Address, visit: impl FnMut(Movement));
+    #[inline(always)]
+    fn visit_movements(&self, sender: Address, mut visit: impl FnMut(Movement)) {
+        for credit in self.get_credits() {
+            visit(Movement::new_credit(
+                sender,
+                BalanceKind::Posted,
+                Recipient::from_bytes(credit),
+            ));
+        }
+    }
+
+    /// What the action reserves in the sender's balance.
+    #[inline]
+    fn get_held_amount(&self) -> u64 {
+        0
+    }
 
     /// The addresses that the action gives money, or control of money.
-    fn list_addresses(&self) -> impl Iterator<Item = Address>;
+    #[inline(always)]
+    fn list_addresses(&self) -> impl Iterator<Item = Address> {
+        (self.get_credits().iter()).map(|credit| Recipient::from_bytes(credit).address)
+    }
+
+    /// How many times the action costs the chain's fee.
+    #[inline(always)]
+    fn count_fees(&self) -> u64 {
+        self.get_credits().len().max(1) as u64
+    }
 
     /// The work beyond that of a payment with the same number of credits.
     #[inline]
@@ -107,44 +204,73 @@ trait ActionRules<'a>: Sized {
         0
     }
 
-    /// The counter of a payment that sets `uses_key_sequence`. That counter decides whether the action may use it.
-    fn get_named_counter(&self) -> Counter {
-        Counter::Keys
+    /// The counter of an action that another party signs.
+    #[inline]
+    fn get_delegated_counter(&self) -> Option<Counter> {
+        None
     }
 
-    /// Changes the extensions of `account`, the sender; the executor applies the postings. Returns
-    /// false, and changes nothing, if the action fails.
-    fn apply_to(self, account: &mut Account, context: &ActionContext) -> bool;
+    /// Changes the extensions of `account`, the sender; the executor applies the postings. If the action
+    /// fails, it changes nothing and returns the outcome.
+    fn apply_to(self, _account: &mut Account, _context: &ActionContext<'_>) -> Result<(), Outcome> {
+        Ok(())
+    }
 }
 
 /// What an action can read besides its account.
-pub(crate) struct ActionContext {
+pub(crate) struct ActionContext<'a> {
+    pub payment: &'a SignedPayment,
     /// The chain's issuer, if it is the sender.
     pub issuer: Option<Issuer>,
+    pub chain_time_ms: u64,
+    pub max_payment_lifetime_ms: u64,
+    /// What the payment could still spend after its postings.
+    pub remaining_funds: u64,
 }
 
-impl ActionContext {
-    /// Sets the totals of `account`. Returns false, and changes nothing, unless it is the issuer and
-    /// the supply fits in 64 bits.
-    fn store_issuance(&self, account: &mut Account, issuance: Issuance) -> bool {
-        let supply =
-            (self.issuer).and_then(|issuer| issuance.compute_supply(issuer.genesis_supply));
-        if supply.is_some() {
-            account.set_issuance(issuance);
-        }
-        supply.is_some()
+impl ActionContext<'_> {
+    /// Sets the totals of `account`. Fails unless it is the issuer and the supply fits in 64 bits.
+    fn store_issuance(&self, account: &mut Account, issuance: Issuance) -> Result<(), Outcome> {
+        (self.issuer)
+            .and_then(|issuer| issuance.compute_supply(issuer.genesis_supply))
+            .map(|_| account.set_issuance(issuance))
+            .ok_or(Outcome::InsufficientFunds)
     }
+}
+
+/// Reads `0x00 | 0x01 value:32`. Errors call the first byte `flag_name`.
+fn read_optional(
+    reader: &mut ByteReader<'_>,
+    flag_name: &str,
+) -> Result<Option<[u8; 32]>, DecodeError> {
+    let is_present = check_range(flag_name, reader.read_u8()?, 0, 1)? == 1;
+    is_present.then(|| reader.read_array().copied()).transpose()
+}
+
+fn write_optional(value: Option<[u8; 32]>, output: &mut Vec<u8>) {
+    output.push(value.is_some().into());
+    output.extend(value.iter().flatten());
 }
 
 impl ActionKind {
     /// Every kind, indexed by its tag.
-    pub const ALL: [Self; 6] = [
+    pub const ALL: [Self; 16] = [
         Self::Transfers,
         Self::Close,
         Self::SetForwarding,
         Self::Mint,
         Self::Burn,
         Self::SetKeys,
+        Self::Authorize,
+        Self::Capture,
+        Self::Void,
+        Self::Refund,
+        Self::Grant,
+        Self::Revoke,
+        Self::GrantedTransfers,
+        Self::Freeze,
+        Self::Unfreeze,
+        Self::Seize,
     ];
 
     /// The name in statements and exports.
@@ -163,6 +289,16 @@ impl Action {
             Self::Mint(_) => ActionKind::Mint,
             Self::Burn(_) => ActionKind::Burn,
             Self::SetKeys(_) => ActionKind::SetKeys,
+            Self::Authorize(_) => ActionKind::Authorize,
+            Self::Capture { .. } => ActionKind::Capture,
+            Self::Void { .. } => ActionKind::Void,
+            Self::Refund { .. } => ActionKind::Refund,
+            Self::Grant(_) => ActionKind::Grant,
+            Self::Revoke { .. } => ActionKind::Revoke,
+            Self::GrantedTransfers { .. } => ActionKind::GrantedTransfers,
+            Self::Freeze => ActionKind::Freeze,
+            Self::Unfreeze => ActionKind::Unfreeze,
+            Self::Seize(_) => ActionKind::Seize,
         }
     }
 
@@ -171,37 +307,125 @@ impl Action {
         output.push(self.kind() as u8);
         match self {
             Self::Transfers(recipients) => transfers::write_transfers(recipients, output)?,
-            Self::Close => {}
+            Self::Close | Self::Freeze | Self::Unfreeze => {}
             Self::SetForwarding {
                 target,
                 share_basis_points,
             } => set_forwarding::write_rule(target, *share_basis_points, output),
-            Self::Mint(recipient) => recipient.write_to(output),
+            Self::Mint(recipient) | Self::Seize(recipient) => recipient.write_to(output),
             Self::Burn(amount) => output.extend(amount.to_le_bytes()),
             Self::SetKeys(key_set) => key_set.write_to(output),
+            Self::Authorize(terms) => terms.write_to(output)?,
+            Self::Capture { hold_id, recipient } => {
+                output.extend(hold_id.0);
+                recipient.write_to(output);
+            }
+            Self::Void { hold_id } => output.extend(hold_id.0),
+            Self::Refund {
+                payment_id,
+                recipient,
+                grant_id,
+            } => {
+                output.extend(payment_id.0);
+                recipient.write_to(output);
+                write_optional(grant_id.map(|id| id.0), output);
+            }
+            Self::Grant(terms) => terms.write_to(output)?,
+            Self::Revoke { key } => output.extend(key.0),
+            Self::GrantedTransfers {
+                grant_id,
+                recipients,
+            } => {
+                output.extend(grant_id.0);
+                transfers::write_transfers(recipients, output)?;
+            }
         }
         Ok(())
     }
 
-    /// Applies `check` to each address that would receive or control money. An action with a field
-    /// out of range has none, because it cannot be signed.
+    /// The counter of an action that another party signs. Such an action ignores `uses_key_sequence`.
+    pub fn get_delegated_counter(&self) -> Option<Counter> {
+        self.read_encoded(|action| action.get_delegated_counter())?
+    }
+
+    /// How many times the action costs the chain's fee.
+    pub fn count_fees(&self) -> u64 {
+        self.read_encoded(|action| action.count_fees()).unwrap_or(1)
+    }
+
+    /// The same transfers or refund under the grant `grant_id`. `None` for an action that no grant allows.
+    pub fn into_granted(self, grant_id: Hash) -> Option<Self> {
+        if let Self::Transfers(recipients) | Self::GrantedTransfers { recipients, .. } = self {
+            Some(Self::GrantedTransfers {
+                grant_id,
+                recipients,
+            })
+        } else if let Self::Refund {
+            payment_id,
+            recipient,
+            ..
+        } = self
+        {
+            Some(Self::Refund {
+                payment_id,
+                recipient,
+                grant_id: Some(grant_id),
+            })
+        } else {
+            None
+        }
+    }
+
+    /// The inverse of [`into_granted`](Self::into_granted). Any other action is returned unchanged.
+    pub fn remove_grant(self) -> Self {
+        if let Self::GrantedTransfers { recipients, .. } = self {
+            Self::Transfers(recipients)
+        } else if let Self::Refund {
+            payment_id,
+            recipient,
+            ..
+        } = self
+        {
+            Self::Refund {
+                payment_id,
+                recipient,
+                grant_id: None,
+            }
+        } else {
+            self
+        }
+    }
+
+    /// Applies `check` to each address that would receive or control money.
     pub(crate) fn check_addresses<E>(
         &self,
         check: impl Fn(&Address) -> Result<(), E>,
     ) -> Result<(), E> {
+        (self.read_encoded(|action| action.check_addresses(check))).unwrap_or(Ok(()))
+    }
+
+    /// Applies `read` to the encoding. `None` if a field is out of range, so that the action cannot be signed.
+    fn read_encoded<T>(&self, read: impl FnOnce(EncodedAction<'_>) -> T) -> Option<T> {
         let mut bytes = Vec::new();
-        let result = (self.write_to(&mut bytes))
-            .and_then(|()| validate_action(&mut ByteReader::new(&bytes)));
-        result.map_or(Ok(()), |()| EncodedAction(&bytes).check_addresses(check))
+        self.write_to(&mut bytes).ok()?;
+        validate_action(&mut ByteReader::new(&bytes)).ok()?;
+        Some(read(EncodedAction(&bytes)))
     }
 }
 
-/// Reads an action's tag and fields.
+/// Reads an action's tag and fields, and returns its delegated counter.
 #[inline]
-pub(crate) fn validate_action(reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
-    let max_tag = ActionKind::ALL.len() - 1;
-    let tag = check_range("action tag", reader.read_u8()?.into(), 0, max_tag)?;
-    with_rules!(ActionKind::ALL[tag], Rules => Rules::read_from(reader).map(drop))
+pub(crate) fn validate_action(reader: &mut ByteReader<'_>) -> Result<Option<Counter>, DecodeError> {
+    let tag = reader.read_u8()?;
+    if tag == ActionKind::Transfers as u8 {
+        return transfers::Transfers::read_from(reader).map(|_| None);
+    }
+    call_cold(|| {
+        let tag = check_range("action tag", tag.into(), 0, ActionKind::ALL.len() - 1)?;
+        with_rules!(ActionKind::ALL[tag], Rules => {
+            Rules::read_from(reader).map(|action| action.get_delegated_counter())
+        })
+    })
 }
 
 /// Bytes that start with a valid action. Its methods call those of the action's [`ActionRules`].
@@ -252,13 +476,27 @@ impl EncodedAction<'_> {
         with_action!(self, action => (action.get_credits().len(), action.declare_extra_work()))
     }
 
+    #[inline(always)]
+    pub fn count_fees(self) -> u64 {
+        with_action!(self, action => action.count_fees())
+    }
+
+    pub fn get_delegated_counter(self) -> Option<Counter> {
+        with_action!(self, action => action.get_delegated_counter())
+    }
+
+    /// The counter of a payment that sets the flag for a named one.
     #[cold]
     pub fn get_named_counter(self) -> Counter {
-        with_action!(self, action => action.get_named_counter())
+        self.get_delegated_counter().unwrap_or(Counter::Keys)
     }
 
     #[cfg_attr(not(feature = "executor"), expect(dead_code))]
-    pub fn apply_to(self, account: &mut Account, context: &ActionContext) -> bool {
+    pub fn apply_to(
+        self,
+        account: &mut Account,
+        context: &ActionContext<'_>,
+    ) -> Result<(), Outcome> {
         with_action!(self, action => action.apply_to(account, context))
     }
 }
@@ -282,6 +520,13 @@ impl SignedPayment {
         let encoded = self.encoded_action();
         let credits = with_action!(encoded, action => action.get_credits());
         credits.iter().map(Recipient::from_bytes)
+    }
+
+    /// What the action reserves in the sender's balance, besides its [debits](Self::sum_debits).
+    #[inline(always)]
+    pub fn get_held_amount(&self) -> u64 {
+        let encoded = self.encoded_action();
+        with_action!(encoded, action => action.get_held_amount())
     }
 
     /// Whether the action is [`Action::Transfers`].

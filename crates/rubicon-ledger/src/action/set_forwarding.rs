@@ -3,9 +3,7 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::{Action, ActionContext, ActionRules};
-use crate::{
-    Account, FULL_SHARE_BASIS_POINTS, ForwardingRule, content::check_range, posting::Movement,
-};
+use crate::{Account, FULL_SHARE_BASIS_POINTS, ForwardingRule, Outcome, content::check_range};
 
 pub(super) fn write_rule(target: &Address, share_basis_points: u16, output: &mut Vec<u8>) {
     output.extend(target.0);
@@ -44,14 +42,12 @@ impl ActionRules<'_> for SetForwarding {
         }
     }
 
-    fn visit_movements(&self, _sender: Address, _visit: impl FnMut(Movement)) {}
-
     fn list_addresses(&self) -> impl Iterator<Item = Address> {
         self.get_rule().map(|rule| rule.target).into_iter()
     }
 
-    fn apply_to(self, account: &mut Account, _context: &ActionContext) -> bool {
+    fn apply_to(self, account: &mut Account, _context: &ActionContext<'_>) -> Result<(), Outcome> {
         account.extensions.set(self.get_rule());
-        true
+        Ok(())
     }
 }

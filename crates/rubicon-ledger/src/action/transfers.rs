@@ -2,12 +2,8 @@
 
 use rubicon_types::{Address, ByteReader, DecodeError};
 
-use super::{Action, ActionContext, ActionRules};
-use crate::{
-    Account, BalanceKind,
-    content::{check_range, encode_length},
-    posting::Movement,
-};
+use super::{Action, ActionRules};
+use crate::content::{check_range, encode_length};
 
 /// The maximum number of transfers under one signature.
 pub const MAX_TRANSFERS: usize = 255;
@@ -65,13 +61,6 @@ pub(super) fn write_transfers(
 
 pub(super) struct Transfers<'a>(&'a [[u8; RECIPIENT_BYTES]]);
 
-impl Transfers<'_> {
-    #[inline(always)]
-    fn list_recipients(&self) -> impl Iterator<Item = Recipient> {
-        self.0.iter().map(Recipient::from_bytes)
-    }
-}
-
 impl<'a> ActionRules<'a> for Transfers<'a> {
     const NAME: &'static str = "debit";
 
@@ -91,27 +80,11 @@ impl<'a> ActionRules<'a> for Transfers<'a> {
     }
 
     fn into_action(self) -> Action {
-        Action::Transfers(self.list_recipients().collect())
+        Action::Transfers(self.0.iter().map(Recipient::from_bytes).collect())
     }
 
     #[inline(always)]
     fn get_credits(&self) -> &'a [[u8; RECIPIENT_BYTES]] {
         self.0
-    }
-
-    #[inline(always)]
-    fn visit_movements(&self, sender: Address, mut visit: impl FnMut(Movement)) {
-        for recipient in self.list_recipients() {
-            visit(Movement::new_credit(sender, BalanceKind::Posted, recipient));
-        }
-    }
-
-    #[inline(always)]
-    fn list_addresses(&self) -> impl Iterator<Item = Address> {
-        self.list_recipients().map(|recipient| recipient.address)
-    }
-
-    fn apply_to(self, _account: &mut Account, _context: &ActionContext) -> bool {
-        true
     }
 }

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use rand::{SeedableRng, rngs::StdRng};
 use rubicon_engine::{Executor, QueueInputs};
 use rubicon_ledger::{
-    Account, Action, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet,
-    MAX_ACCOUNT_BYTES, MAX_KEYS, PaymentsState, Recipient, check_public_key, find_public_key,
+    Account, Action, Closed, Digest, ForwardingRule, Issuance, KeyCounter, KeySet, MAX_KEYS,
+    PaymentsState, Recipient, check_public_key, find_public_key,
 };
 use rubicon_types::{
     AccountParts, AccountState, Address, ByteReader, Extensions, Hash, Limits, PlainAccount,
@@ -76,7 +76,7 @@ fn encode_account(entries: &[u8]) -> Vec<u8> {
 }
 
 #[test]
-fn largest_account_and_its_change_keep_their_encodings() {
+fn account_with_every_rule_and_its_change_keep_their_encodings() {
     let keys = Vec::from_iter((0..MAX_KEYS as u8).map(|byte| Address([byte; 32])));
     let key_bytes = Vec::from_iter(keys.iter().flat_map(|key| key.0));
     let mut extensions = Extensions::default();
@@ -111,10 +111,7 @@ fn largest_account_and_its_change_keep_their_encodings() {
         encode_entry(6, &[5, 6].map(u64::to_le_bytes).concat()),
     ];
     let bytes = encode_account(&entries.concat());
-    assert_eq!(
-        (old.to_bytes(), bytes.len()),
-        (bytes.clone(), MAX_ACCOUNT_BYTES)
-    );
+    assert_eq!((old.to_bytes(), bytes.len()), (bytes.clone(), 462));
     assert_eq!(Account::from_bytes(&bytes).as_ref(), Ok(&old));
 
     extensions.set::<ForwardingRule>(None);

@@ -22,6 +22,7 @@ pub const EXECUTOR: Payments = Payments {
     execution_rounds: 0,
     issuer: None,
     fee_account: None,
+    controllers: None,
     opening_rule: OpeningRule::UNLIMITED,
 };
 

@@ -303,7 +303,7 @@ fn account_that_version_1_left_at_the_last_sequence_can_pay() {
         !chain
             .get_account(0)
             .unwrap()
-            .can_underpay_fee(&seal(&first))
+            .can_underpay_fee(&seal(&first), 0)
     );
     for content in [&first, &first, &rival, &skipped, &last] {
         chain.submit_content(content);

@@ -3,6 +3,7 @@
 mod accounts;
 mod checker;
 mod codecs;
+mod delegation;
 mod fees;
 mod formats;
 mod harness;

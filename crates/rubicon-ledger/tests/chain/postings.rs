@@ -3,9 +3,10 @@
 use rubicon_ledger::{
     Action, ActionKind,
     BalanceKind::{Fees, InFlight, Posted, Supply},
-    ExecutedMessage, KeySet, Outcome, PaymentContent, Recipient, get_fee_pool,
+    ExecutedMessage, GrantTerms, HoldTerms, KeySet, Outcome, PaymentContent, Recipient,
+    get_fee_pool,
 };
-use rubicon_types::{EpochConfig, ShardId};
+use rubicon_types::{EpochConfig, Hash, ShardId};
 
 use crate::harness::{create_transfers, get_address, seal};
 
@@ -14,6 +15,14 @@ fn each_action_posts_its_amounts_only_if_executed() {
     let [sender, first, second] = [0, 1, 2].map(get_address);
     for (tag, kind) in (0..).zip(ActionKind::ALL) {
         assert_eq!(kind as u8, tag);
+        let (id, recipient) = (
+            Hash([7; 32]),
+            Recipient {
+                address: first,
+                amount: 5,
+            },
+        );
+        let debit = vec![(sender, Posted, -5), (first, InFlight, 5)];
         let (action, amounts) = match kind {
             ActionKind::Transfers => (
                 create_transfers([(1, 5), (2, u64::MAX)]),
@@ -44,6 +53,48 @@ fn each_action_posts_its_amounts_only_if_executed() {
                 vec![(sender, Posted, -5), (sender, Supply, 5)],
             ),
             ActionKind::SetKeys => (Action::SetKeys(KeySet::new(1, vec![first])), vec![]),
+            ActionKind::Authorize => {
+                let terms = HoldTerms {
+                    payee: first,
+                    amount: 5,
+                    duration_s: 1,
+                    capture_keys: None,
+                };
+                (Action::Authorize(terms), vec![])
+            }
+            ActionKind::Capture => (
+                Action::Capture {
+                    hold_id: id,
+                    recipient,
+                },
+                debit,
+            ),
+            ActionKind::Void => (Action::Void { hold_id: id }, vec![]),
+            ActionKind::Refund => (
+                Action::Refund {
+                    payment_id: id,
+                    recipient,
+                    grant_id: None,
+                },
+                debit,
+            ),
+            ActionKind::Grant => {
+                let terms = GrantTerms {
+                    key: first,
+                    limit: 5,
+                    period_s: 1,
+                    expires_at_ms: Some(7),
+                    payee: Some(second),
+                };
+                (Action::Grant(terms), vec![])
+            }
+            ActionKind::Revoke => (Action::Revoke { key: first }, vec![]),
+            ActionKind::GrantedTransfers => {
+                (create_transfers([(1, 5)]).into_granted(id).unwrap(), debit)
+            }
+            ActionKind::Freeze => (Action::Freeze, vec![]),
+            ActionKind::Unfreeze => (Action::Unfreeze, vec![]),
+            ActionKind::Seize => (Action::Seize(recipient), debit),
         };
         let payment = seal(&PaymentContent::new(
             &EpochConfig::new(1),

@@ -3,7 +3,8 @@
 //! A failed external pays its fee only up to the balance. So every accepted external reserves its fee,
 //! and its whole debit if the rest of the balance covers that, and one whose fee is not covered is refused.
 
-use rubicon_engine::Debit;
+use rubicon_engine::{Debit, SharedBalance};
+use rubicon_types::Address;
 
 /// No credit is expected to make a debit above this amount affordable. An account that held half of
 /// the largest possible supply could pay for every block anyway.
@@ -21,10 +22,12 @@ pub struct Funding {
     /// Whether `balance` is from the last block whose externals have left the mempool. Otherwise the
     /// externals of the blocks in between would count twice, or not at all.
     pub is_current: bool,
+    /// The sender's account and its final balance, if other counters spend that too.
+    pub shared: Option<(Address, SharedBalance)>,
 }
 
-/// How much of an external its sender can pay.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How much of an external its sender can pay, from most to least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Coverage {
     /// The whole debit.
     Full,
@@ -52,6 +55,10 @@ pub(super) struct Funds {
 }
 
 impl Funds {
+    pub fn has_unsecured(&self) -> bool {
+        self.unsecured_count > 0
+    }
+
     pub fn get_coverage(&self, funding: &Funding) -> Coverage {
         let available = self
             .select_balance(funding)
@@ -114,6 +121,7 @@ mod tests {
             },
             balance,
             is_current,
+            shared: None,
         }
     }
 

@@ -18,6 +18,7 @@ mod funds;
 mod pool;
 mod queue;
 mod senders;
+mod shared_funds;
 #[cfg(test)]
 mod tests;
 

@@ -63,6 +63,7 @@ impl Owner {
 
     fn run_until(&mut self, end_ms: u64) {
         let funding = Funding {
+            shared: None,
             debit: Debit::default(),
             balance: 0,
             is_current: true,

@@ -50,6 +50,10 @@ fn format_account(account: &AccountJson, currency: Option<&Currency>) -> String 
     let notes = [
         (!account.exists).then(|| "no such account".to_owned()),
         account.is_closed.then(|| "closed".to_owned()),
+        account.is_frozen.then(|| "frozen".to_owned()),
+        (account.available != *balance)
+            .then(|| format!("{} available", format_amount(account.available.0, currency))),
+        (!account.grants.is_empty()).then(|| format!("grants: {}", account.grants.len())),
         (account.key_set.as_ref())
             .map(|set| format!("needs {} of {} keys", set.threshold, set.keys.len())),
         (account.forwarding.as_ref()).map(|rule| format!("forwards {}", format_forwarding(rule))),

@@ -13,7 +13,8 @@ use rubicon_deploy::{ChainSpec, Deployment, LocalCluster, LocalOptions, Supervis
 use rubicon_ledger::PaymentsApplication;
 use rubicon_runtime::RuntimeConfig;
 use rubicon_types::{
-    Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key, format_amount,
+    ControllerKeys, Currency, Genesis, PROTOCOL_VERSION, SecretKey, derive_account_key,
+    format_amount,
 };
 
 use super::host::register_stop_signals;
@@ -27,6 +28,7 @@ const KEY_FILE_COUNT: u64 = 16;
 const KEY_FILE_BALANCE: u64 = 1_000_000_000_000;
 /// Derives the key of the issuer, which is also the fee account.
 const ISSUER_KEY_INDEX: u64 = u64::MAX;
+const CONTROLLER_KEY_INDEX: u64 = u64::MAX - 1;
 
 /// The accounts that `rubicon bench --api` can use.
 const TEST_ACCOUNT_COUNT: u64 = 10_000;
@@ -63,7 +65,14 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let supervisor = &cluster.supervisor;
     let deployment = supervisor.deployment();
     let keys = deployment.create_account_keys(KEY_FILE_COUNT)?;
-    let issuer_key_path = deployment.create_issuer_key(ISSUER_KEY_INDEX)?;
+    let mut role_lines = String::new();
+    for (name, index, ability) in [
+        ("issuer", ISSUER_KEY_INDEX, "can also mint"),
+        ("controller", CONTROLLER_KEY_INDEX, "can freeze accounts"),
+    ] {
+        let path = deployment.create_role_key(name, index)?;
+        role_lines.extend(path.map(|path| format!("       {} {ability}\n", path.display())));
+    }
     let url = deployment
         .get_gateway_url()
         .context("the topology has no gateway")?;
@@ -91,7 +100,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
                     deployment,
                     url,
                     &keys,
-                    issuer_key_path.as_deref(),
+                    &role_lines,
                     arguments.api_port == DEFAULT_API_PORT,
                 );
                 if arguments.demo {
@@ -150,6 +159,10 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     spec.opening_balances.push(fund_account(ISSUER_KEY_INDEX));
     spec.set_issuer(issuer);
     spec.money.fee_account = Some(issuer);
+    spec.money.controllers = Some(ControllerKeys {
+        threshold: 1,
+        keys: vec![derive_account_key(seed, CONTROLLER_KEY_INDEX).address()],
+    });
     spec.money.currency = Some(Currency {
         code: "USD".into(),
         decimals: 2,
@@ -175,7 +188,7 @@ fn print_usage(
     deployment: &Deployment,
     url: &str,
     keys: &[SecretKey],
-    issuer_key_path: Option<&Path>,
+    role_lines: &str,
     is_default_url: bool,
 ) {
     let api_flag = if is_default_url {
@@ -186,14 +199,11 @@ fn print_usage(
     let key_path = deployment.get_account_key_path(0);
     let program = std::env::args().next().unwrap_or_else(|| "rubicon".into());
     let recipient = keys[1].address();
-    let issuer_line = issuer_key_path.map_or_else(String::new, |path| {
-        format!("       {} can also mint\n", path.display())
-    });
     println!(
         "ready\n\n\
          API:   {url}\n\
          Keys:  {key_path} to {last_index}.key, each funded with {balance} at genesis\n\
-         {issuer_line}\
+         {role_lines}\
          Logs:  {logs}\n\n\
          In another terminal:\n  \
          {program} pay --from {key_path} --to {recipient} --amount 100{api_flag}\n  \

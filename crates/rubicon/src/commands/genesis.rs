@@ -214,6 +214,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
     }
     spec.money.fee_account = arguments.money.fee_account.or(arguments.money.issuer);
     spec.money.currency = arguments.money.get_currency();
+    spec.money.controllers = arguments.money.get_controllers()?;
     spec.money.validate()?;
     if let Some(path) = &arguments.balances {
         let sheet = read_sheet(path, &BALANCES, &|| Ok(spec.money.currency.clone()))?;

@@ -15,12 +15,16 @@ pub struct Arguments {
     /// How many of the keys must sign a payment. It is required for several keys
     #[arg(long, value_name = "N")]
     threshold: Option<u8>,
+    /// Leave the account's grants active. The change then waits behind the account's payments, so do not
+    /// use it to replace a leaked key
+    #[arg(long)]
+    keep_grants: bool,
     #[command(flatten)]
     send: SendArguments,
 }
 
 /// Replaces the keys and waits until that is final.
-pub fn run(arguments: Arguments) -> anyhow::Result<()> {
+pub fn run(mut arguments: Arguments) -> anyhow::Result<()> {
     let keys = arguments.key;
     let is_repeated = |(index, key): &(usize, &Address)| keys[..*index].contains(key);
     if let Some((_, key)) = keys.iter().enumerate().find(is_repeated) {
@@ -29,5 +33,6 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
     let threshold = (arguments.threshold.or((keys.len() == 1).then_some(1)))
         .with_context(|| format!("--key has {} keys; add --threshold", keys.len()))?;
     let action = Action::SetKeys(KeySet::new(threshold, keys));
+    arguments.send.keeps_grants = arguments.keep_grants;
     arguments.send.send_action(action, None)
 }

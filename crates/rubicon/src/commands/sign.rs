@@ -1,7 +1,7 @@
 //! `rubicon sign`: prints a signed payment without sending it.
 
 use anyhow::ensure;
-use rubicon_client::json::PaymentJson;
+use rubicon_client::{json::PaymentJson, select_grant};
 use rubicon_ledger::{Action, PaymentContent, Recipient};
 use rubicon_types::{Address, Hash};
 
@@ -31,6 +31,10 @@ pub struct Arguments {
     /// The highest fee, or `unlimited` to sign none, which allows ten times the lowest recent fee. --chain-id signs offline, and so requires it [default: twice the fee in force]
     #[arg(long, value_name = "AMOUNT")]
     max_fee: Option<String>,
+    /// The grant under which the key pays from --account; --sequence is then the grant's [default: unless
+    /// signing offline, the key's active grant]
+    #[arg(long, value_name = "ID", requires = "account")]
+    grant: Option<Hash>,
     /// Up to 64 bytes of text for both statements
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
@@ -56,6 +60,9 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             amount: arguments.api.parse_amount(&arguments.amount)?,
         }]),
     };
+    if let Some(action) = (arguments.grant).and_then(|id| content.action.clone().into_granted(id)) {
+        content.action = action;
+    }
     content.action.check_public_keys()?;
     let print_signed = |chain_id: &Hash, content: &PaymentContent| {
         print_json(&PaymentJson::new(
@@ -72,6 +79,23 @@ pub fn run(arguments: Arguments) -> anyhow::Result<()> {
             print_signed(chain_id, &content)
         }
         None => arguments.api.run_command(async |client| {
+            if arguments.key.account.is_some() {
+                let proved = client
+                    .allow_stale(true)
+                    .get_account_state(&content.sender)
+                    .await?;
+                let (account, time_ms) = (
+                    proved.account.unwrap_or_default(),
+                    proved.block.chain_time_ms,
+                );
+                content.action = select_grant(
+                    &account,
+                    &content.sender,
+                    &signer.list_signers(),
+                    content.action,
+                    time_ms,
+                );
+            }
             if arguments.max_fee.is_none() {
                 let config = client.fetch_config().await?;
                 content.max_fee = Some(content.action.compute_default_max_fee(&config));

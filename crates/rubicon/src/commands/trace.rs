@@ -39,7 +39,7 @@ fn format_trace(trace: &TraceJson, currency: Option<&Currency>) -> String {
     let header = [
         "KIND", "ACCOUNT", "AMOUNT", "CHANGE", "OUTCOME", "SHARD", "HEIGHT",
     ];
-    let rows = trace.entries.iter().map(|entry| {
+    let rows = (trace.entries.iter().chain(&trace.related_entries)).map(|entry| {
         [
             entry.action.as_ref().unwrap_or(&entry.kind).clone(),
             entry.account.unwrap_or_default().to_string(),
@@ -55,8 +55,15 @@ fn format_trace(trace: &TraceJson, currency: Option<&Currency>) -> String {
     } else {
         "More messages are in flight."
     };
+    let related = String::from_iter(trace.related_entries.iter().map(|entry| {
+        let action = entry.action.as_deref().unwrap_or_default();
+        format!(
+            "The {action} at height {} is payment {}\n",
+            entry.height, entry.payment_id
+        )
+    }));
     format!(
-        "{}\n\n{}\n{note}",
+        "{}\n\n{}\n{related}{note}",
         format_result(&trace.result),
         format_table(header, rows)
     )

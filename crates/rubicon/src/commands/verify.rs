@@ -78,6 +78,8 @@ fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
             address,
             balance,
             supply,
+            available,
+            freeze,
             ..
         } => {
             let balance = format_amount(balance.0, currency);
@@ -87,8 +89,15 @@ fn format_proof(proof: &Proof, currency: Option<&Currency>) -> String {
                     format_amount(totals.supply.0, currency)
                 )
             });
+            let held = available
+                .map(|amount| format!(", with {} available", format_amount(amount.0, currency)));
+            let frozen = freeze
+                .as_ref()
+                .map(|order| format!(", and was frozen by order {}", order.id));
             format!(
-                "valid: {address} had the balance {balance} after {block}{}",
+                "valid: {address} had the balance {balance} after {block}{}{}{}",
+                held.unwrap_or_default(),
+                frozen.unwrap_or_default(),
                 note.unwrap_or_default()
             )
         }

@@ -7,6 +7,7 @@ mod client_shares;
 mod clocks;
 mod closed_output;
 mod common;
+mod delegation;
 mod devnet;
 mod exports;
 mod feed;

@@ -17,6 +17,7 @@ const LIMIT_BYTES: usize = 32 << 10;
 const EXECUTOR: Payments = Payments {
     issuer: None,
     fee_account: None,
+    controllers: None,
     opening_rule: rubicon_ledger::OpeningRule::UNLIMITED,
     fee: 1,
     min_expiry_without_max_fee_ms: 0,

@@ -22,6 +22,7 @@ use super::{
     bounds::SequenceBounds,
     candidate::{Candidate, Rejection, SubmissionId},
     funds::{Coverage, Funding, Funds, Reservation},
+    shared_funds::SharedFunds,
 };
 use crate::window::Size;
 
@@ -38,6 +39,8 @@ struct Pending {
     copies: Vec<SubmissionId>,
     reservation: Reservation,
     changes_keys: bool,
+    /// Whether it has a reservation in [`SharedFunds`] too.
+    has_shared_funds: bool,
     min_next_sequence: u64,
 }
 
@@ -77,6 +80,7 @@ struct Sender<X> {
 #[derive_where(Default)]
 pub(super) struct Totals<X> {
     pending: HashMap<Hash, Pending>,
+    shared_funds: SharedFunds,
     pub bounds: SequenceBounds,
     copy_count: usize,
     held_bytes: u64,
@@ -137,7 +141,8 @@ impl<X> Senders<X> {
     /// What `sender` can pay of one more external.
     pub fn get_coverage(&self, sender: &Address, funding: &Funding) -> Coverage {
         let funds = self.senders.get(sender).map(|sender| sender.funds);
-        funds.unwrap_or_default().get_coverage(funding)
+        (funds.unwrap_or_default().get_coverage(funding))
+            .max(self.totals.shared_funds.get_coverage(funding))
     }
 
     /// Accepts an external with a valid signature that final blocks leave open, or a copy of one.
@@ -164,6 +169,9 @@ impl<X> Senders<X> {
             }
             _ => return Err(Rejection::Overloaded),
         };
+        if totals.shared_funds.get_coverage(funding) == Coverage::None {
+            return Err(Rejection::Unfunded);
+        }
         let sender = self.senders.entry(address).or_default();
         sender.next_sequence = sender.next_sequence.max(final_next_sequence);
         let is_full = sender.held_work >= MAX_HELD_TICKS.saturating_mul(self.max_sender_work)
@@ -177,7 +185,9 @@ impl<X> Senders<X> {
         };
         let reservation = sender.funds.reserve_debit(funding);
         let is_unsecured = reservation.coverage == Coverage::Unsecured;
+        totals.shared_funds.reserve_debit(id, funding);
         vacant.insert(Pending {
+            has_shared_funds: funding.shared.is_some(),
             submission: candidate.submission,
             copies: Vec::new(),
             changes_keys: candidate.changes_keys,
@@ -400,6 +410,9 @@ impl<X> Senders<X> {
         let mut was_blocking =
             pending.changes_keys || pending.reservation.coverage == Coverage::Unsecured;
         sender.funds.settle_reservation(pending.reservation);
+        if pending.has_shared_funds {
+            self.totals.shared_funds.end_reservation(&summary.id, true);
+        }
         // A block from before a restart can contain an external that is held now.
         if let Ok(index) = sender.find_held(summary.sequence)
             && sender.held[index].candidate.summary.id == summary.id
@@ -447,6 +460,7 @@ impl<X> Senders<X> {
                 debit: held.debit,
                 balance,
                 is_current: true,
+                shared: None,
             });
             held.is_unsecured = reservation.coverage == Coverage::Unsecured;
             (self.totals.pending.entry(held.candidate.summary.id))
@@ -509,6 +523,7 @@ impl<X> Sender<X> {
         let id = self.remove_held(index, totals).candidate.summary.id;
         let pending = (totals.pending.remove(&id)).expect("a held external is pending");
         self.funds.cancel_reservation(pending.reservation);
+        totals.shared_funds.end_reservation(&id, false);
         let submissions = self.forget_pending(pending, totals);
         (totals.rejected).extend(submissions.map(|submission| (submission, rejection)));
     }

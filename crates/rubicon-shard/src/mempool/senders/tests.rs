@@ -24,6 +24,7 @@ fn add_debit(
     total: u64,
 ) -> Result<(), Rejection> {
     let funding = Funding {
+        shared: None,
         debit: Debit { fee: FEE, total },
         balance: BALANCE,
         is_current: true,
@@ -224,4 +225,56 @@ fn externals_checked_against_replaced_keys_enter_no_block_and_hold_no_number() {
         let result = add_debit(&mut senders, create_strict(1, 7), FEE);
         assert_eq!(result.is_ok(), expected.is_empty());
     }
+}
+
+/// Adds a debit of `total` under the counter `counter`, which can take `max_debit` of the shared balance.
+fn add_shared_debit(
+    senders: &mut Senders<u64>,
+    (counter, sequence): (u64, u64),
+    total: u64,
+    max_debit: u64,
+) -> Result<(), Rejection> {
+    let shared = rubicon_engine::SharedBalance {
+        balance: BALANCE,
+        max_debit,
+    };
+    let funding = Funding {
+        debit: Debit { fee: FEE, total },
+        balance: BALANCE.min(max_debit),
+        is_current: true,
+        shared: Some((Address::default(), shared)),
+    };
+    senders.add_external(
+        create_candidate(counter, sequence, 0, sequence),
+        0,
+        &funding,
+    )
+}
+
+#[test]
+fn counters_of_one_account_reserve_its_balance_once() {
+    let mut senders = Senders::new(100);
+    for counter in 1..=4 {
+        add_shared_debit(&mut senders, (counter, 0), BALANCE / 4, BALANCE).unwrap();
+    }
+    let result = add_shared_debit(&mut senders, (5, 0), FEE, BALANCE);
+    assert_eq!(result, Err(Rejection::Unfunded));
+    let summary = create_candidate(1, 0, 0, 0).summary;
+    assert!(
+        senders
+            .remove_external(&summary, OutcomeClass::Skipped)
+            .is_some()
+    );
+    // A debit above its counter's limit reserves only its fee.
+    add_shared_debit(&mut senders, (5, 0), BALANCE / 4, 100).unwrap();
+    add_shared_debit(&mut senders, (6, 0), BALANCE / 4 - FEE, BALANCE).unwrap();
+}
+
+#[test]
+fn unsecured_external_exposes_few_fees_of_other_counters() {
+    let mut senders = Senders::new(100);
+    add_shared_debit(&mut senders, (1, 0), BALANCE + 1, u64::MAX).unwrap();
+    let is_accepted =
+        |&sequence: &u64| add_shared_debit(&mut senders, (2, sequence), FEE, BALANCE).is_ok();
+    assert_eq!((0..50).take_while(is_accepted).count(), 15);
 }

@@ -58,7 +58,8 @@ impl ChangeFile {
 pub fn validate_change(change: &ConfigChange) -> Result<()> {
     let money = &change.next.money;
     let issuer = money.issuer.map(|issuer| issuer.address);
-    (issuer.iter().chain(&money.fee_account)).try_for_each(check_recipient)?;
+    let controllers = money.controllers.iter().flat_map(|set| &set.keys);
+    (issuer.iter().chain(&money.fee_account).chain(controllers)).try_for_each(check_recipient)?;
     change.validate()?;
     if change.next.limits != change.previous.limits {
         let next = &change.next;

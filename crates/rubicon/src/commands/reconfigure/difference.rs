@@ -29,6 +29,9 @@ fn list_values(config: &EpochConfig) -> Result<Map<String, Value>> {
     ]);
     values.extend(list_fields(&config.limits)?);
     values.extend(list_fields(&config.money)?);
+    values
+        .entry("controllers")
+        .or_insert(serde_json::Value::Null);
     Ok(values)
 }
 

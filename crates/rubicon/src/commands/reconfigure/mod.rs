@@ -65,6 +65,9 @@ struct ValueArguments {
     min_opening_amount: Option<u64>,
     #[command(flatten)]
     money: MoneyArguments,
+    /// Remove the controllers. Frozen accounts stay frozen until new ones are named
+    #[arg(long, conflicts_with = "controllers")]
+    remove_controllers: bool,
     #[command(flatten)]
     members: MemberArguments,
     /// Replace up to a third of each committee, from a seed to which every validator contributes
@@ -318,6 +321,11 @@ fn apply_values(
         });
     }
     money.currency = values.money.get_currency().or(money.currency.take());
+    let kept_controllers = money
+        .controllers
+        .take()
+        .filter(|_| !values.remove_controllers);
+    money.controllers = values.money.get_controllers()?.or(kept_controllers);
     money.fee_account = values.money.fee_account.or(money.fee_account);
     Ok(())
 }
