@@ -14,7 +14,7 @@ GRPC_REQUESTS = ("stream", "grpc_status")
 HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
 REFUSAL_CODES = {
     **dict.fromkeys(["bad_signature", "sequence_too_high", "unsafe_address"], 400),
-    "fee_too_high": 400,
+    **dict.fromkeys(["fee_too_high", "not_permitted", "account_frozen"], 400),
     **dict.fromkeys(["unknown_sender", "sequence_gap", "insufficient_funds", "expiring"], 409),
     **dict.fromkeys(["destination_congested", "overloaded"], 429),
 }
@@ -88,7 +88,7 @@ class AnswerChecker:
         answer, signed = event["answer"], self.ledger.payments[event["id"]]
         is_valid = event["request"] in GRPC_REQUESTS
         is_valid = is_valid or event["code"] == REFUSAL_CODES.get(answer["reason"])
-        if answer["reason"] == "bad_signature":
+        if answer["reason"] in ("bad_signature", "not_permitted", "account_frozen"):
             is_valid &= event["is_forged"] or signed["expected"] in ([], ["optional"])
         elif answer["reason"] == "fee_too_high":
             is_valid &= not signed["expected"]
@@ -123,7 +123,11 @@ class AnswerChecker:
                 is_true = account.get_next_sequence(payment) > payment["sequence"]
             self.require(is_true and not entries, "answer_false", payment_id, answer)
             return []
-        outcome = "insufficient_funds" if status == "failed" else "executed"
+        outcome = "executed"
+        if status == "failed":
+            # A receipt has no reason.
+            failures = (entry.outcome for entry in entries if entry.outcome != "executed")
+            outcome = answer.get("reason") or next(failures, "insufficient_funds")
         actual = [
             (entry.outcome, entry.block["height"], entry.block["master_height"])
             for entry in entries
@@ -182,6 +186,11 @@ class AnswerChecker:
         self.require(is_equal, "balance", claim, "expected", account)
         for name in claim.keys() & {"key_set", "next_key_sequence"}:
             is_equal = claim[name] == getattr(account, name)
+            self.require(is_equal, "balance", claim, "expected", account)
+        if block := self.ledger.get_block(get_shard(address, self.ledger.shard_count), height):
+            available = account.compute_available(block["header"]["chain_time_ms"])
+            actual = claim.get("available", claim["balance"]), claim.get("freeze")
+            is_equal = actual == (str(available), account.delegations.freeze)
             self.require(is_equal, "balance", claim, "expected", account)
         self.report.statistics["balances"] += 1
 

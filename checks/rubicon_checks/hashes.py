@@ -27,6 +27,13 @@ OUTCOME_CODES = {
     "invalid": 10,
     "unauthorized": 11,
     "fee_too_high": 12,
+    "frozen": 13,
+    "hold_expired": 14,
+    "limit_exceeded": 15,
+    "too_many_holds": 16,
+    "too_many_grants": 17,
+    "no_active_grant": 18,
+    "not_frozen": 19,
 }
 LEAF_ACCOUNT_COUNT = 16
 BUCKET_ACCOUNT_COUNT = 64

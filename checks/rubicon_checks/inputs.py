@@ -6,7 +6,14 @@ from dataclasses import dataclass, field
 from itertools import chain, pairwise
 from pathlib import Path
 
-from .payments import FEE_ACCOUNT_INDEX, ISSUER_INDEX, OPENING_BALANCE, Json, derive_funded_wallets
+from .payments import (
+    FEE_ACCOUNT_INDEX,
+    ISSUER_INDEX,
+    OPENING_BALANCE,
+    Json,
+    derive_controller,
+    derive_funded_wallets,
+)
 
 BACKGROUND_ACCOUNT_COUNT = 2000
 # A burst takes the seconds from BURST_START_S to BURST_END_S of each whole BURST_PERIOD_S.
@@ -157,6 +164,7 @@ def create_chain(
     command = [str(binary), *arguments.split(), *options]
     wallets = derive_funded_wallets(parameters.seed)
     command += ["--issuer", wallets[ISSUER_INDEX].address]
+    command += ["--controller", derive_controller(parameters.seed).address]
     command += ["--fee-account", wallets[FEE_ACCOUNT_INDEX].address]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 

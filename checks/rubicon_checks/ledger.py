@@ -259,13 +259,15 @@ class Ledger:
                 )
                 amount = int(emissions[0][1]["amount"])
             else:
-                outcome, emissions = apply_transfer(address, account, transfer, self.config["fee"])
+                outcome, emissions = apply_transfer(
+                    address, account, transfer, self.config["fee"], block["header"]["chain_time_ms"]
+                )
         actual = [(emitted["destination"], emitted["transfer"]) for emitted in message["emitted"]]
         violation = "expiry" if outcome == "expired" else "execution"
         is_equal = (outcome, emissions) == (message["outcome"], actual)
         self.report.require(is_equal, violation, context, "expected", outcome, emissions, message)
         self.report.statistics[f"outcome_{outcome}"] += 1
-        if source["type"] == "internal" or outcome in ("executed", "insufficient_funds"):
+        if source["type"] == "internal" or effect.next_sequence:
             if rounds := self.genesis["execution_rounds"]:
                 account.digest = compute_digest(account.digest or ZERO_HASH, content, rounds)
             # A failed debit's total can exceed the 64 bits of an entry's amount.

@@ -14,6 +14,22 @@ ALPHABET = "qpzry9x8gf2tvdw0s3jn54khce6mua7l"
 GENERATORS = (0x3B6A57B2, 0x26508E6D, 0x1EA119FA, 0x3D4233DD, 0x2A1462B3)
 MAX_AMOUNT = 2**64 - 1
 SIGNATURE_PREFIX = b"\x12rubicon-payment-v1"
+ACTION_TAGS = {
+    "close": 1,
+    "forwarding": 2,
+    "mint": 3,
+    "burn": 4,
+    "set_keys": 5,
+    "authorize": 6,
+    "capture": 7,
+    "void": 8,
+    "refund": 9,
+    "grant": 10,
+    "revoke": 11,
+    "freeze": 13,
+    "unfreeze": 14,
+    "seize": 15,
+}
 
 
 def encode_address(public_key: bytes) -> str:
@@ -54,13 +70,24 @@ def get_shard(address: str, shard_count: int) -> int:
 
 
 def get_action(payment: Json) -> str:
-    actions = ("close", "forwarding", "mint", "burn", "set_keys")
-    return next((action for action in actions if payment.get(action)), "transfers")
+    return next((action for action in ACTION_TAGS if payment.get(action)), "transfers")
+
+
+def get_counter(payment: Json) -> tuple[str, str]:
+    """Returns the kind of the payment's counter, and the id of its hold or grant."""
+    if action := payment.get("capture") or payment.get("void"):
+        return "hold", action["hold_id"]
+    if "grant_id" in payment:
+        return "grant", payment["grant_id"]
+    if get_action(payment) in ("freeze", "unfreeze", "seize"):
+        return "control", ""
+    return "key-sequence" if payment.get("uses_key_sequence") else "payments", ""
 
 
 def list_transfers(payment: Json) -> list[Json]:
     """Returns the credits that `payment` emits if it is executed."""
-    return [payment["mint"]] if "mint" in payment else payment.get("transfers", [])
+    credits = [payment[name] for name in ("mint", "capture", "refund", "seize") if name in payment]
+    return credits or payment.get("transfers", [])
 
 
 def get_signatures(payment: Json) -> dict[str, str]:
@@ -77,40 +104,69 @@ def encode_keys(addresses: list[str]) -> bytes:
     return bytes([len(addresses)]) + b"".join(map(decode_address, addresses))
 
 
+def encode_credit(credit: Json) -> bytes:
+    return decode_address(credit["to"]) + struct.pack("<Q", int(credit["amount"]))
+
+
+def encode_threshold(key_set: Json | None) -> bytes:
+    return bytes([key_set["threshold"]]) + encode_keys(key_set["keys"]) if key_set else b"\0"
+
+
+def encode_action(payment: Json) -> bytes:
+    name, grant_id = get_action(payment), bytes.fromhex(payment.get("grant_id", ""))
+    value, fields = payment[name], b""
+    match name:
+        case "transfers":
+            prefix = b"\x0c" + grant_id if grant_id else b"\0"
+            return prefix + bytes([len(value)]) + b"".join(map(encode_credit, value))
+        case "forwarding":
+            fields = decode_address(value["to"]) + struct.pack("<H", value["share_basis_points"])
+        case "mint" | "seize":
+            fields = encode_credit(value)
+        case "burn":
+            fields = struct.pack("<Q", int(value))
+        case "set_keys":
+            fields = encode_threshold(value)
+        case "authorize":
+            fields = encode_credit(value) + struct.pack("<I", value["duration_s"])
+            fields += encode_threshold(value.get("capture_keys"))
+        case "capture":
+            fields = bytes.fromhex(value["hold_id"]) + encode_credit(value)
+        case "void":
+            fields = bytes.fromhex(value["hold_id"])
+        case "refund":
+            fields = bytes.fromhex(value["payment_id"]) + encode_credit(value)
+            fields += bytes([bool(grant_id)]) + grant_id
+        case "grant":
+            numbers = int(value["limit"]), value["period_s"], value.get("expires_at_ms", 0)
+            fields = decode_address(value["key"]) + struct.pack("<QIQ", *numbers)
+            fields += b"\1" + decode_address(value["to"]) if "to" in value else b"\0"
+        case "revoke":
+            fields = decode_address(value["key"])
+    return bytes([ACTION_TAGS[name]]) + fields
+
+
 def encode_content(payment: Json) -> bytes:
     reference: bytes = payment.get("reference", "").encode()
     flags = payment["allow_gaps"] | ("signers" in payment) << 1 | ("max_fee" in payment) << 2
-    flags |= payment.get("uses_key_sequence", False) << 3 | ("nonce" in payment) << 4
+    flags |= (get_counter(payment)[0] != "payments") << 3 | ("nonce" in payment) << 4
     content = bytes([1, flags]) + decode_address(payment["from"])
     content += struct.pack("<QQB", payment["sequence"], payment["expires_at_ms"], len(reference))
     content += reference
     for name in ("max_fee", "nonce"):
         if name in payment:
             content += struct.pack("<Q", int(payment[name]))
-    if payment.get("close"):
-        content += b"\x01"
-    elif rule := payment.get("forwarding"):
-        content += b"\x02" + decode_address(rule["to"])
-        content += struct.pack("<H", rule["share_basis_points"])
-    elif mint := payment.get("mint"):
-        content += b"\x03" + decode_address(mint["to"]) + struct.pack("<Q", int(mint["amount"]))
-    elif "burn" in payment:
-        content += struct.pack("<BQ", 4, int(payment["burn"]))
-    elif key_set := payment.get("set_keys"):
-        content += bytes([5, key_set["threshold"]]) + encode_keys(key_set["keys"])
-    else:
-        content += bytes([0, len(payment["transfers"])])
-        for transfer in payment["transfers"]:
-            content += decode_address(transfer["to"]) + struct.pack("<Q", int(transfer["amount"]))
+    content += encode_action(payment)
     return content + (encode_keys(list(get_signatures(payment))) if "signers" in payment else b"")
 
 
 def get_sequence_owner(payment: Json) -> bytes:
     """Returns the `sender` of the payment's outcome leaf."""
-    sender = decode_address(payment["from"])
-    if payment.get("uses_key_sequence"):
-        return sender[:4] + blake3(b"rubicon/key-sequence" + sender).digest()[4:]
-    return sender
+    sender, (counter, record_id) = decode_address(payment["from"]), get_counter(payment)
+    if counter == "payments":
+        return sender
+    name = f"rubicon/{counter}".encode() + bytes.fromhex(record_id)
+    return sender[:4] + blake3(name + sender).digest()[4:]
 
 
 def compute_id(payment: Json) -> str:
@@ -133,6 +189,8 @@ def get_invalid_reason(payment: Json) -> str | None:
         return "sequence_too_high"
     targets = [transfer["to"] for transfer in list_transfers(payment)]
     targets += payment.get("set_keys", {}).get("keys", [])
+    terms = payment.get("authorize") or payment.get("grant") or {}
+    targets += [terms.get("to"), terms.get("key"), *terms.get("capture_keys", {}).get("keys", [])]
     if (rule := payment.get("forwarding")) and rule["share_basis_points"]:
         targets.append(rule["to"])
     return "unsafe_address" if any(target in UNSAFE_ADDRESSES for target in targets) else None
@@ -163,6 +221,10 @@ class Wallet:
 def derive_funded_wallets(seed: int) -> list[Wallet]:
     """Returns the wallets to which the genesis must give `OPENING_BALANCE` each."""
     return [Wallet(seed, f"funded/{index}") for index in range(1000)]
+
+
+def derive_controller(seed: int) -> Wallet:
+    return Wallet(seed, "controller")
 
 
 OPENING_BALANCE = 10**12

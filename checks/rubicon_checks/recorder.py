@@ -17,7 +17,8 @@ from types import MethodType
 import grpc
 
 from .client import RecordingClient, join_pages
-from .extended_traffic import EXTENDED_CLIENT_COUNTS, ExtendedShapes
+from .delegated_traffic import DELEGATED_CLIENT_COUNTS, DelegatedShapes
+from .extended_traffic import EXTENDED_CLIENT_COUNTS
 from .grpc_client import GrpcClient
 from .hashes import read_opening_accounts
 from .inputs import RunParameters
@@ -171,7 +172,8 @@ class Recorder:
             is_short=parameters.is_short,
             max_clock_lag_ms=parameters.max_clock_lag_s * 1000,
         )
-        client_count = sum([len(probes), *CLIENT_COUNTS.values(), *EXTENDED_CLIENT_COUNTS.values()])
+        extended_counts = [*EXTENDED_CLIENT_COUNTS.items(), *DELEGATED_CLIENT_COUNTS.items()]
+        client_count = sum([len(probes), *CLIENT_COUNTS.values(), *(n for _, n in extended_counts)])
         with ThreadPoolExecutor(client_count) as executor:
             for wallet in probes.values():
                 executor.submit(run_client, Shapes(self.shared, wallet).run_probe)
@@ -182,9 +184,9 @@ class Recorder:
                 return
             grpc_clients = [self.connect_grpc(url) for url in self.client.urls]
             client_cycle = cycle(grpc_clients)
-            for extended_shape, count in EXTENDED_CLIENT_COUNTS.items():
+            for extended_shape, count in extended_counts:
                 for wallet in islice(others, 1 if parameters.is_short else count):
-                    shapes = ExtendedShapes(self.shared, wallet, next(client_cycle))
+                    shapes = DelegatedShapes(self.shared, wallet, next(client_cycle))
                     executor.submit(run_client, MethodType(extended_shape, shapes))
             try:
                 reviser = Reviser(self.shared, grpc_clients, self.chain_directory)
