@@ -91,6 +91,10 @@ pub struct Class {
     /// Which of the connections to each shard carries the class.
     #[serde(default)]
     pub connection: u8,
+    /// Makes each payment an authorization, which its recipient captures this much later. The captures
+    /// are reported as the class `NAME_capture`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub capture_delay_s: Option<f64>,
 }
 
 /// The forwarding rule of every account of a hot set.
@@ -211,9 +215,26 @@ impl Workload {
 
     /// Parses and validates the TOML `text` of a workload.
     pub fn parse(text: &str) -> Result<Self> {
-        let workload: Self = toml::from_str(text)?;
+        let mut workload: Self = toml::from_str(text)?;
+        workload.add_capture_classes();
         workload.validate()?;
         Ok(workload)
+    }
+
+    /// Adds the classes under which captures are reported, unless the workload was saved with them.
+    fn add_capture_classes(&mut self) {
+        for class in self.classes.clone() {
+            let name = class.get_capture_class_name();
+            if class.capture_delay_s.is_some()
+                && self.classes.iter().all(|other| other.name != name)
+            {
+                self.classes.push(Class {
+                    name,
+                    capture_delay_s: None,
+                    ..class
+                });
+            }
+        }
     }
 
     /// Multiplies every phase's rate so that the highest becomes `peak_rate`.
@@ -373,6 +394,10 @@ impl Workload {
 }
 
 impl Class {
+    pub(crate) fn get_capture_class_name(&self) -> String {
+        format!("{}_capture", self.name)
+    }
+
     fn validate(&self, shard_count: u8) -> Result<()> {
         let [minimum, maximum] = self.recipients;
         ensure!(
@@ -380,6 +405,13 @@ impl Class {
             "recipients is [{minimum}, {maximum}], expected 1 <= minimum <= maximum"
         );
         check_range("ttl_s", self.ttl_s, -MAX_DURATION_S, MAX_DURATION_S)?;
+        if let Some(delay_s) = self.capture_delay_s {
+            check_range("capture_delay_s", delay_s, 0.0, MAX_DURATION_S)?;
+            ensure!(
+                maximum == 1 && self.receiver != Distribution::Fresh,
+                "capture_delay_s needs one recipient with a key: recipients [1, 1], and a receiver other than \"fresh\""
+            );
+        }
         check_range("duplicates", self.duplicates, 0.0, 1.0)?;
         check_range("bad_signatures", self.bad_signatures, 0.0, 1.0)?;
         check_range("insufficient_funds", self.insufficient_funds, 0.0, 1.0)?;

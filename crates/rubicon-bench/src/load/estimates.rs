@@ -85,8 +85,9 @@ pub fn estimate_shard_weights(workload: &Workload) -> Result<Vec<u64>> {
             Distribution::SameShard => sender_shares.clone(),
             _ => estimate_shares(&class.receiver, &population, workload.seed),
         };
+        let step_count = f64::from(1 + u8::from(class.capture_delay_s.is_some()));
         for (shard, load) in loads.iter_mut().enumerate() {
-            *load += class_rate * sender_shares[shard] * PAYMENT_COST;
+            *load += class_rate * sender_shares[shard] * PAYMENT_COST * step_count;
             *load += class_rate * receiver_shares[shard] * get_mean_transfer_count(class);
         }
     }

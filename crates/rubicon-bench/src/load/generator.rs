@@ -10,6 +10,7 @@ use rubicon_ledger::{Action, PaymentContent, Recipient, SignedPayment, TestSigne
 use rubicon_types::{EpochConfig, Hash, ShardId};
 
 use super::arrivals::{Arrival, Arrivals};
+use super::captures::{CaptureQueue, Purchase};
 use super::duplicates::PaymentHistory;
 use super::sampler::{ReceiverSampler, SenderSampler};
 use super::{Population, Random, create_random};
@@ -51,6 +52,7 @@ struct ClassState {
     sender: SenderSampler,
     receiver: ReceiverSampler,
     history: PaymentHistory,
+    captures: Option<CaptureQueue>,
 }
 
 /// Generates the submissions whose senders are in one shard.
@@ -66,6 +68,8 @@ pub(crate) struct ShardGenerator {
     population: Arc<Population>,
     arrivals: Peekable<Arrivals>,
     classes: Vec<ClassState>,
+    /// The indexes of the classes with captures.
+    card_class_indexes: Vec<usize>,
     random: Random,
     signer: TestSigner,
     last_sequence: u64,
@@ -93,6 +97,7 @@ impl ShardGenerator {
                 sender,
                 receiver,
                 history,
+                captures: CaptureQueue::new(workload, class),
             });
             class_shares.push(share);
         }
@@ -103,6 +108,9 @@ impl ShardGenerator {
             chain_id,
             config: config.clone(),
             arrivals: Arrivals::new(timeline, class_shares, arrival_random).peekable(),
+            card_class_indexes: (0..classes.len())
+                .filter(|&index| classes[index].captures.is_some())
+                .collect(),
             classes,
             random: create_random(workload.seed, "payments", shard.0.into()),
             signer: population.keys.create_signer(shard.0.into()),
@@ -155,12 +163,60 @@ impl ShardGenerator {
 
     /// Returns the next submission's scheduled time, or `None` after the last phase.
     pub fn peek_time_us(&mut self) -> Option<u64> {
-        self.arrivals.peek().map(|arrival| arrival.time_us)
+        let arrival_us = self.arrivals.peek()?.time_us;
+        Some((self.find_next_capture()).map_or(arrival_us, |(time_us, _)| time_us.min(arrival_us)))
+    }
+
+    /// The time of the next capture, and the index of its authorization's class.
+    fn find_next_capture(&self) -> Option<(u64, usize)> {
+        let captures = self.card_class_indexes.iter().filter_map(|&index| {
+            let purchase = self.classes[index].captures.as_ref()?.purchases.front()?;
+            Some((purchase.capture_time_us, index))
+        });
+        captures.min()
+    }
+
+    /// Signs the next capture if it is due at `now_us`, and before the next arrival.
+    fn take_capture(&mut self, start_unix_ms: u64, now_us: u64) -> Option<Submission> {
+        let (scheduled_us, index) = self.find_next_capture()?;
+        if scheduled_us > now_us.min(self.arrivals.peek()?.time_us) {
+            return None;
+        }
+        let ClassState {
+            class, captures, ..
+        } = &mut self.classes[index];
+        let queue = captures.as_mut()?;
+        let purchase = queue.purchases.pop_front()?;
+        let content = PaymentContent {
+            sender: purchase.payer,
+            sequence: 0,
+            allow_gaps: false,
+            uses_key_sequence: false,
+            nonce: None,
+            max_fee: None,
+            expires_at_ms: compute_expiry_ms(class, start_unix_ms * 1000 + scheduled_us),
+            reference: Vec::new(),
+            action: purchase.to_capture(),
+        };
+        let (key_index, key) = (purchase.merchant.index.into(), purchase.merchant.address);
+        let sign_id = |id: &Hash| [self.signer.sign_payment(key_index, &key, id)];
+        let payment = content.seal_with_signers(&self.chain_id, &[key], sign_id);
+        Some(Submission {
+            tag: Tag {
+                scheduled_us,
+                class_index: queue.class_index,
+                kind: SubmissionKind::Good,
+            },
+            payment: payment.expect("generated fields are in range"),
+        })
     }
 
     /// Returns the next submission if it is scheduled at or before `now_us`, for a run that started
     /// at `start_unix_ms`.
     pub fn take_due(&mut self, start_unix_ms: u64, now_us: u64) -> Option<Submission> {
+        if let Some(capture) = self.take_capture(start_unix_ms, now_us) {
+            return Some(capture);
+        }
         let arrival = self.arrivals.next_if(|arrival| arrival.time_us <= now_us)?;
         let state = &self.classes[arrival.class_index];
         let mut kind = draw_kind(&state.class, &mut self.random);
@@ -195,12 +251,13 @@ impl ShardGenerator {
         let (state, random) = (&mut self.classes[arrival.class_index], &mut self.random);
         let (key_index, sender) = state.sender.draw(&self.population, self.shard, random);
         let [minimum, maximum] = state.class.recipients;
-        let mut address = sender;
+        let mut receiver = None;
         let mut recipients: Vec<Recipient> = (0..random.random_range(minimum..=maximum))
             .map(|index| {
                 if index % state.class.transfers_per_recipient == 0 {
-                    address = state.receiver.draw(&self.population, random);
+                    receiver = Some(state.receiver.draw_account(&self.population, random));
                 }
+                let address = receiver.map_or(sender, |account| account.address);
                 let amount = random.random_range(1..=MAX_AMOUNT);
                 Recipient { address, amount }
             })
@@ -210,7 +267,11 @@ impl ShardGenerator {
         }
         let scheduled_unix_us = start_unix_ms * 1000 + arrival.time_us;
         self.last_sequence = scheduled_unix_us.max(self.last_sequence + 1);
-        let action = Action::Transfers(recipients);
+        let amount = recipients[0].amount;
+        let action = match &state.captures {
+            Some(queue) => queue.create_authorization(recipients[0]),
+            None => Action::Transfers(recipients),
+        };
         let content = PaymentContent {
             sender,
             sequence: self.last_sequence,
@@ -218,15 +279,27 @@ impl ShardGenerator {
             uses_key_sequence: false,
             nonce: None,
             max_fee: Some(action.compute_default_max_fee(&self.config)),
-            expires_at_ms: (scheduled_unix_us / 1000)
-                .saturating_add_signed((state.class.ttl_s * 1e3) as i64),
+            expires_at_ms: compute_expiry_ms(&state.class, scheduled_unix_us),
             reference: Vec::new(),
             action,
         };
-        match kind {
-            SubmissionKind::BadSignature => self.forge_payment(content, key_index),
-            _ => self.sign_payment(&content, key_index),
+        if kind == SubmissionKind::BadSignature {
+            return self.forge_payment(content, key_index);
         }
+        let payment = self.sign_payment(&content, key_index);
+        if kind == SubmissionKind::Good
+            && let (Some(queue), Some(merchant)) =
+                (&mut self.classes[arrival.class_index].captures, receiver)
+        {
+            queue.purchases.push_back(Purchase {
+                capture_time_us: arrival.time_us + queue.delay_us,
+                payer: sender,
+                merchant,
+                hold_id: *payment.id(),
+                amount,
+            });
+        }
+        payment
     }
 
     fn sign_payment(&mut self, content: &PaymentContent, key_index: u64) -> SignedPayment {
@@ -246,6 +319,10 @@ impl ShardGenerator {
         }
         (content.seal(&self.chain_id, |_| signature)).expect("generated fields are in range")
     }
+}
+
+fn compute_expiry_ms(class: &Class, scheduled_unix_us: u64) -> u64 {
+    (scheduled_unix_us / 1000).saturating_add_signed((class.ttl_s * 1e3) as i64)
 }
 
 fn draw_kind(class: &Class, random: &mut Random) -> SubmissionKind {

@@ -4,6 +4,7 @@
 //! streams, so the load does not depend on how the shards are divided among threads or machines.
 
 mod arrivals;
+mod captures;
 mod duplicates;
 mod estimates;
 mod generator;

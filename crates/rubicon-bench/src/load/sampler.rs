@@ -148,8 +148,13 @@ impl ReceiverSampler {
     }
 
     pub fn draw(&mut self, population: &Population, random: &mut Random) -> Address {
+        self.draw_account(population, random).address
+    }
+
+    /// A fresh account has no key, and the index `u32::MAX`.
+    pub fn draw_account(&mut self, population: &Population, random: &mut Random) -> Account {
         let total_count = population.get_ordinary_count();
-        let account = match self {
+        match self {
             Self::Uniform(drawn) => drawn.take_next(population, || {
                 population.get_index(random.random_range(0..total_count))
             }),
@@ -161,9 +166,11 @@ impl ReceiverSampler {
             Self::OneShard(shard, drawn) => drawn.take_next(population, || {
                 draw_uniform(&population.ordinary[shard.index()], random)
             }),
-            Self::Fresh => return rubicon_ledger::find_public_key(Address(random.random())),
-        };
-        account.address
+            Self::Fresh => Account {
+                index: u32::MAX,
+                address: rubicon_ledger::find_public_key(Address(random.random())),
+            },
+        }
     }
 }
 

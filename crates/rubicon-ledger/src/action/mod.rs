@@ -345,11 +345,17 @@ impl Action {
 
     /// The counter of an action that another party signs. Such an action ignores `uses_key_sequence`.
     pub fn get_delegated_counter(&self) -> Option<Counter> {
+        if let Self::Transfers(_) = self {
+            return None;
+        }
         self.read_encoded(|action| action.get_delegated_counter())?
     }
 
     /// How many times the action costs the chain's fee.
     pub fn count_fees(&self) -> u64 {
+        if let Self::Transfers(recipients) = self {
+            return recipients.len() as u64;
+        }
         self.read_encoded(|action| action.count_fees()).unwrap_or(1)
     }
 

@@ -269,3 +269,26 @@ fn invalid_workload_fails_with_the_field_and_value() {
     assert!(!output.status.success());
     assert!(String::from_utf8_lossy(&output.stderr).contains("shard is 2, expected 0 to 1"));
 }
+
+#[test]
+fn card_purchases_are_authorized_and_captured() {
+    let report = run_workload(
+        r#"name = "test"
+        seed = 13
+        shards = 2
+        accounts = 2000
+        validators = 1
+        class = [{ name = "card", sender = { dist = "uniform" }, receiver = { dist = "hot", n = 1, set = "shop" }, ttl_s = 120, capture_delay_s = 10, insufficient_funds = 0.1 }]
+        phase = [
+            { name = "purchases", duration_s = 2, rate = 200, weights = { card = 1 } },
+            { name = "captures", duration_s = 14, rate = 50, weights = { card = 1 } },
+        ]"#,
+    );
+    let authorizations = &report["phases"][0]["classes"]["card"];
+    let captures = &report["phases"][1]["classes"]["card_capture"];
+    for step in [authorizations, captures] {
+        assert_eq!(step["settled"], step["good"], "{step}");
+    }
+    let counts = [authorizations, captures].map(|step| step["good"].as_u64().unwrap());
+    assert!(300 < counts[0] && counts[0] < counts[1], "{counts:?}");
+}
