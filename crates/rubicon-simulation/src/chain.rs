@@ -9,9 +9,9 @@ use rubicon_master::derive_validator_keys;
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
 use rubicon_runtime::SimulatedCpu;
 use rubicon_types::{
-    Address, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits, MemberStatus, Membership,
-    MoneyConfig, NodeEntry, NodeId, PROTOCOL_VERSION, Placement, PublicKey, Role, SecretKey,
-    ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
+    Address, ControllerKeys, EpochConfig, Genesis, GenesisShard, Hash, Issuer, Limits,
+    MemberStatus, Membership, MoneyConfig, NodeEntry, NodeId, PROTOCOL_VERSION, Placement,
+    PublicKey, Role, SecretKey, ShardAssignment, ShardId, ShardSet, Topology, VoteScheme,
 };
 
 /// The opening balance of every funded account.
@@ -49,6 +49,8 @@ pub struct ChainParameters {
     pub history_roles: Vec<Role>,
     /// Whether each archiver writes its own copy of the archive.
     pub has_separate_archives: bool,
+    /// Whether the genesis names [`derive_controller_key`].
+    pub has_controllers: bool,
     /// The round trips between sites, with a row and a column for each. Empty means one site without
     /// a label. Validator, collator and history role N are in site N modulo the number of sites.
     pub site_round_trips_ms: Vec<Vec<u64>>,
@@ -71,6 +73,7 @@ impl Default for ChainParameters {
             recent_block_count: 0,
             history_roles: Vec::new(),
             has_separate_archives: false,
+            has_controllers: false,
             site_round_trips_ms: Vec::new(),
         }
     }
@@ -186,7 +189,10 @@ impl TestChain {
                     }),
                     fee_account: accounts[0].last().map(SecretKey::address),
                     currency: None,
-                    controllers: None,
+                    controllers: parameters.has_controllers.then(|| ControllerKeys {
+                        threshold: 1,
+                        keys: vec![derive_controller_key().address()],
+                    }),
                 },
                 ..EpochConfig::new(0)
             },
@@ -309,6 +315,11 @@ impl TestChain {
     pub fn get_signing_key(&self, node: NodeId) -> SecretKey {
         self.get_member(&self.get_entry(node).1).0
     }
+}
+
+/// The only key of the chain's controllers.
+pub fn derive_controller_key() -> SecretKey {
+    derive_key("controller", 0)
 }
 
 fn derive_key(kind: &str, index: u64) -> SecretKey {

@@ -359,7 +359,9 @@ impl Cluster {
             (PaymentStatus::Refused, Reason::BadSignature) => {
                 // A listed signer may have been replaced. The audit checks those that blocks contain.
                 assert!(
-                    tracked.is_forged || tracked.payment.has_signer_list(),
+                    tracked.is_forged
+                        || tracked.payment.has_signer_list()
+                        || tracked.payment.action().get_delegated_counter().is_some(),
                     "payment {} has a valid signature",
                     tracked.payment.id()
                 );

@@ -12,6 +12,7 @@ mod byzantine;
 mod chain;
 mod client;
 mod cluster;
+mod delegated_traffic;
 mod events;
 mod faults;
 mod finality_times;
@@ -34,7 +35,7 @@ use rubicon_types::Hash;
 
 pub use archive::{ArchiveDirectory, assert_blocks_match, assert_states_restore};
 pub use byzantine::Misbehavior;
-pub use chain::{ChainParameters, TestChain};
+pub use chain::{ChainParameters, TestChain, derive_controller_key};
 pub use client::{Clients, PaymentIndex};
 pub use cluster::{Cluster, ClusterState};
 pub use events::EventCounts;

@@ -150,6 +150,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         cpu: SimulatedCpu::default(),
         history_roles: Vec::new(),
         has_separate_archives: false,
+        has_controllers: seed.is_multiple_of(3),
         site_round_trips_ms: Vec::new(),
         shard_count,
         validator_count,
@@ -358,6 +359,9 @@ async fn inject_random_faults(cluster: &Cluster, faulty_validators: &[u16]) {
     let repeat_percent = cluster.choose_item(&[0, 30, 60]);
     let mut schedules = Vec::new();
     cluster.set_traffic(draw_traffic(cluster));
+    if cluster.chain.parameters.has_controllers {
+        cluster.add_delegated_traffic();
+    }
     while cluster.get_elapsed_ms() < end_ms {
         cluster.sleep_ms(cluster.draw_number(0..=max_gap_ms)).await;
         if cluster.draw_percent(15) {

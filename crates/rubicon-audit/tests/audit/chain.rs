@@ -26,6 +26,8 @@ pub struct Scenario {
     pub drain_tick_count: u64,
     /// Whether to send only valid payments, each to one uniformly drawn account.
     pub is_plain: bool,
+    /// Whether to send holds, grants and orders instead, among four accounts. The first is the controller.
+    pub is_delegated: bool,
     pub limits: Limits,
 }
 
@@ -48,6 +50,7 @@ impl Scenario {
             tick_count: 15,
             drain_tick_count: 150,
             is_plain: false,
+            is_delegated: false,
             limits,
         }
     }
@@ -118,7 +121,13 @@ impl<'a> Chain<'a> {
             PaymentsState::from_genesis_accounts(ShardId(index), accounts)
         };
         let states: Vec<_> = (0..).zip(&shards).map(create_state).collect();
-        let genesis = create_genesis(&states, scenario.limits.clone());
+        let mut genesis = create_genesis(&states, scenario.limits.clone());
+        if scenario.is_delegated {
+            let keys = vec![addresses[0]];
+            genesis.config.money.controllers = Some(ControllerKeys { threshold: 1, keys });
+            // Short enough for ended records to be replaced.
+            genesis.config.max_payment_lifetime_ms = 5_000;
+        }
         Self {
             scenario,
             rng: StdRng::seed_from_u64(scenario.seed),
@@ -138,7 +147,10 @@ impl<'a> Chain<'a> {
         let (shard_count, chain_time_ms) = (self.scenario.shard_count, START_MS + tick * TICK_MS);
         let mut externals = vec![Vec::new(); shard_count.into()];
         for _ in 0..payment_count {
-            let payment = self.create_payment(chain_time_ms);
+            let payment = match self.scenario.is_delegated {
+                true => self.create_delegated_payment(chain_time_ms),
+                false => self.create_payment(chain_time_ms),
+            };
             externals[payment.sender().shard(shard_count).index()].push(payment.clone());
             self.payments.push(payment);
         }
@@ -201,6 +213,56 @@ impl<'a> Chain<'a> {
                 self.signer.sign_payment(index as u64, &sender, id)
             })
             .unwrap()
+    }
+
+    /// An odd seed also fills the accounts with long holds and grants.
+    fn create_delegated_payment(&mut self, time_ms: u64) -> SignedPayment {
+        let (parties, rng) = (&self.addresses[..4], &mut self.rng);
+        let address = parties[rng.random_range(0..parties.len())];
+        let state = &self.states[address.shard(self.scenario.shard_count).index()];
+        let actions = RandomActions {
+            parties,
+            controller: parties[0],
+            max_amount: OPENING_BALANCE >> (12 * (self.scenario.seed % 2)),
+            time_ms,
+        };
+        let account = state.get_account(&address).unwrap();
+        let fills_accounts = self.scenario.seed % 2 == 1;
+        let (mut content, signer) = loop {
+            let drawn = actions.draw_payment(address, &account, |bound| rng.random_range(0..bound));
+            let adds_record = matches!(
+                drawn.0.action,
+                Action::Authorize(_) | Action::Grant(_) | Action::Unfreeze
+            );
+            if !fills_accounts || adds_record || rng.random_ratio(1, 20) {
+                break drawn;
+            }
+        };
+        if content.get_counter() == Counter::Payments {
+            content.sequence = self.payments.len() as u64;
+        }
+        match &mut content.action {
+            Action::Authorize(terms) if fills_accounts => terms.duration_s *= 6,
+            Action::Grant(terms) if fills_accounts => {
+                terms.key = self.addresses[rng.random_range(0..self.addresses.len())];
+                terms.expires_at_ms = Some(time_ms + 20_000);
+            }
+            Action::Revoke { key } if rng.random_ratio(1, 8) => {
+                let (target, share_basis_points) = (*key, 9000);
+                content.action = Action::SetForwarding {
+                    target,
+                    share_basis_points,
+                };
+            }
+            _ => {}
+        }
+        let index = self
+            .addresses
+            .iter()
+            .position(|key| *key == signer)
+            .unwrap();
+        let sign_id = |id: &Hash| [self.signer.sign_payment(index as u64, &signer, id)];
+        (content.seal_with_signers(&self.chain_id, &[signer], sign_id)).unwrap()
     }
 
     fn draw_recipient(&mut self) -> Recipient {

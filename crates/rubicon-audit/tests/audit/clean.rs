@@ -38,6 +38,25 @@ fn mixed_record_reaches_the_rare_cases() {
 }
 
 #[test]
+fn model_of_holds_grants_and_controls_agrees_with_the_engine() {
+    let mut outcomes = BTreeSet::<u8>::new();
+    for seed in 0..6 {
+        let record = Scenario {
+            is_delegated: true,
+            tick_count: 150,
+            drain_tick_count: 12,
+            limits: Limits::default(),
+            ..Scenario::create_mixed(seed)
+        }
+        .generate_record();
+        let executions = record.list_blocks().flat_map(Block::list_executions);
+        outcomes.extend(executions.map(|execution| u8::from(execution.outcome)));
+        assert_eq!(record.run_audit().violations, [], "seed {seed}");
+    }
+    assert!(outcomes.is_superset(&(13..=19).collect()), "{outcomes:?}");
+}
+
+#[test]
 fn records_pass_with_early_and_late_answers() {
     for (seed, shard_count) in (0..12).zip([1, 2, 3, 7].into_iter().cycle()) {
         let record = Scenario {
@@ -184,6 +203,7 @@ fn small_memory_limits_weaken_the_verdict_only_explicitly() {
 #[ignore = "a measurement; run with --release --ignored --nocapture"]
 fn measure_cost_per_payment() {
     let scenario = Scenario {
+        is_delegated: false,
         seed: 0,
         shard_count: 64,
         account_count: 5_000_000,

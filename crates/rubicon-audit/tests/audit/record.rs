@@ -230,7 +230,7 @@ impl Record {
                             SignedPayment::decode(&chain_id, bytes.clone().into()).unwrap();
                         let status = match execution.outcome {
                             Outcome::Executed => AnswerStatus::Settled,
-                            Outcome::InsufficientFunds => AnswerStatus::Failed,
+                            outcome if outcome.consumes_sequence() => AnswerStatus::Failed,
                             Outcome::Expired => AnswerStatus::Expired,
                             Outcome::StaleSequence => AnswerStatus::Superseded,
                             _ => continue,

@@ -8,6 +8,7 @@ mod byzantine;
 mod capacity;
 mod clocks;
 mod crashes;
+mod delegation;
 mod downloads;
 mod drills;
 mod early_master_ref;

@@ -190,3 +190,39 @@ fn proposer_with_a_fast_wall_clock_keeps_a_failed_payment_void() {
     chain.settle_payment(payee, payer, 500_000);
     assert_eq!(submit_payment(&chain, "failed"), "dropped");
 }
+
+#[test]
+fn hold_and_grant_outlive_a_recovery_that_drops_their_payments() {
+    let (chain, payer, payee) = start_chain(38);
+    let [as_payer, as_payee] =
+        [payer, payee].map(|account| format!("--from accounts/{}.key", account.index));
+    let (account, to) = (payer.address, payee.address);
+    let send = |arguments: &str| {
+        let result = parse_json(&chain.run_client(&format!("{arguments} --timeout-s 120 --json")));
+        assert_eq!(result["status"], "settled", "{arguments}");
+        result["id"].as_str().unwrap().to_owned()
+    };
+    let hold = send(&format!(
+        "authorize {as_payer} --to {to} --amount 700 --duration-s 3600"
+    ));
+    send(&format!(
+        "grant {as_payer} --key {to} --limit 5001 --period-s 3600"
+    ));
+    chain.back_up_disks(&chain.list_all_replicas());
+    let commands = [
+        format!(
+            "capture --account {account} --hold {hold} --amount 600 {as_payee} --idempotency-key order"
+        ),
+        format!(
+            "pay --account {account} --to {to} --amount 5000 {as_payee} --idempotency-key bill"
+        ),
+    ];
+    commands.iter().for_each(|command| drop(send(command)));
+    drop_current_branch(&chain, payer, payee);
+    let balance = fetch_balance(&chain, payee);
+    assert!(balance <= OPENING_BALANCE);
+    for command in commands.iter().chain(&commands) {
+        send(command);
+    }
+    assert_eq!(fetch_balance(&chain, payee), balance + 5600);
+}
