@@ -11,7 +11,7 @@ use rubicon_ledger::PaymentsState;
 use rubicon_types::{Address, Header, encode};
 
 use crate::{
-    History,
+    History, IndexerError,
     database::{Database, Row},
     error::Result,
     keys::{AccountIndex, Location, encode_index_key},
@@ -74,8 +74,10 @@ impl Reader<'_> {
     ) -> Result<(Location, u64)> {
         let prefix = self.encode_prefix(AccountIndex::Balances, account);
         let first = if anchor <= target { anchor } else { first };
-        let earlier = self.list_rows(&prefix, first..target.next(), Order::NewestFirst);
-        let later = self.list_rows(&prefix, target..anchor.next(), Order::OldestFirst);
+        let earlier =
+            (self.database).list_balance_rows(&prefix, first..target.next(), Order::NewestFirst);
+        let later =
+            (self.database).list_balance_rows(&prefix, target..anchor.next(), Order::OldestFirst);
         earlier.chain(later).next().unwrap_or(Ok((anchor, 0)))
     }
 
@@ -98,13 +100,16 @@ impl Reader<'_> {
                 return Ok(None);
             }
             self.summed_slot_count += 1;
-            let (start, slot) = slot?;
+            let (start, slot) = match slot {
+                Err(IndexerError::RebuildingPartition(_)) => return Ok(None),
+                slot => slot?,
+            };
             if order == Order::NewestFirst {
                 balance = balance.wrapping_sub(slot.change);
             }
             if slot_count.is_multiple_of(BALANCE_ROW_INTERVAL) {
                 let row = self.create_balance_row(account, start, balance);
-                self.database.insert_rows(&self.database.index, vec![row]);
+                self.database.insert_balance_rows(vec![row]);
             }
             if order == Order::OldestFirst {
                 balance = balance.wrapping_add(slot.change);
@@ -123,8 +128,7 @@ impl Reader<'_> {
         let location = Location::after_block(header.height);
         let rows = (balances.into_iter())
             .map(|(address, balance)| self.create_balance_row(&address, location, balance));
-        self.database
-            .insert_rows(&self.database.index, rows.collect());
+        self.database.insert_balance_rows(rows.collect());
         let anchor = Anchor {
             height: header.height,
             chain_time_ms: header.chain_time_ms,
@@ -268,7 +272,11 @@ async fn find_common_block(
     while !heights.is_empty() {
         let middle = heights.start.midpoint(heights.end);
         let job = database.run_job(move |reader| reader.find_master_block(middle + 1));
-        let Some(indexed) = job.await?.map(|block| block.proven.summary) else {
+        let indexed = match job.await {
+            Err(error) if error.is_rebuilding() => return Ok(common),
+            result => result?,
+        };
+        let Some(indexed) = indexed.map(|block| block.proven.summary) else {
             heights.start = middle + 1;
             continue;
         };

@@ -2,13 +2,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use lsm_tree::AbstractTree;
 use tokio::{
     task::{JoinHandle, spawn_blocking},
     time::Instant,
 };
 
-use crate::{database::Database, error::Result, tip::Tip};
+use crate::{
+    IndexerError,
+    database::{Checkpoint, Database},
+    error::Result,
+};
 
 const MAX_UNSEALED_BYTES: u64 = 128 << 20;
 /// The most indexing that a restart repeats, while there are new rows and while there are none.
@@ -22,8 +25,8 @@ const MAX_UNCOMPACTED_FLUSHES: usize = 20;
 pub(crate) struct Checkpoints {
     database: Arc<Database>,
     sealed_at: Instant,
-    /// The flush of the last checkpoint, which returns its tip.
-    flush: Option<JoinHandle<Result<Arc<Tip>>>>,
+    /// The flush of the last checkpoint, which returns it.
+    flush: Option<JoinHandle<Result<Arc<Checkpoint>>>>,
     compaction: Option<JoinHandle<Result<()>>>,
 }
 
@@ -52,9 +55,9 @@ impl Checkpoints {
     /// Waits for the previous checkpoint, and starts one at the current tip.
     pub async fn start_checkpoint(&mut self) -> Result<()> {
         self.finish_flush().await?;
-        let (tip, database) = (self.database.seal_checkpoint(), self.database.clone());
+        let checkpoint = Arc::new(self.database.seal_checkpoint());
         self.flush = Some(spawn_blocking(move || {
-            database.flush_checkpoint().map(|()| tip)
+            checkpoint.flush_trees().map(|()| checkpoint)
         }));
         self.sealed_at = Instant::now();
         Ok(())
@@ -67,27 +70,45 @@ impl Checkpoints {
         self.finish_compaction().await
     }
 
+    /// Writes a checkpoint at the current tip, and starts a new head after it.
+    pub async fn start_partition(&mut self) -> Result<()> {
+        self.start_checkpoint().await?;
+        let checkpoint = self.finish_flush().await?.expect("a flush has started");
+        let database = self.database.clone();
+        spawn_blocking(move || database.start_partition(&checkpoint)).await?
+    }
+
     /// Waits for the last flush, and starts a compaction unless one is running.
-    async fn finish_flush(&mut self) -> Result<()> {
+    async fn finish_flush(&mut self) -> Result<Option<Arc<Checkpoint>>> {
         let Some(flush) = self.flush.take() else {
-            return Ok(());
+            return Ok(None);
         };
-        let (tip, database) = (flush.await??, self.database.clone());
-        let disk_bytes = database.index.disk_space() + database.content.disk_space();
-        metrics::gauge!("rubicon_indexer_disk_bytes").set(disk_bytes as f64);
+        let checkpoint = flush.await??;
         if self.compaction.as_ref().is_none_or(JoinHandle::is_finished)
-            || database.index.l0_run_count() >= MAX_UNCOMPACTED_FLUSHES
+            || checkpoint.count_uncompacted_flushes() >= MAX_UNCOMPACTED_FLUSHES
         {
             self.finish_compaction().await?;
-            self.compaction = Some(spawn_blocking(move || database.compact_trees(tip)));
+            let checkpoint = checkpoint.clone();
+            self.compaction = Some(spawn_blocking(move || checkpoint.compact_trees()));
         }
-        Ok(())
+        Ok(Some(checkpoint))
     }
 
     async fn finish_compaction(&mut self) -> Result<()> {
-        match self.compaction.take() {
-            Some(compaction) => compaction.await?,
-            None => Ok(()),
+        let Some(compaction) = self.compaction.take() else {
+            return Ok(());
+        };
+        let result = compaction.await?;
+        let head_height = self.database.get_head().get_start_height();
+        match result {
+            // The head may have ended, or even expired, during the compaction.
+            Err(error @ IndexerError::DamagedPartition { start_height, .. })
+                if start_height < head_height =>
+            {
+                (self.database).report_damage(&self.database.get_partitions(), &error);
+                Ok(())
+            }
+            result => result,
         }
     }
 }

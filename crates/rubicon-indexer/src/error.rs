@@ -19,6 +19,27 @@ pub enum IndexerError {
     /// A stored file or row is missing or malformed.
     #[error("the index is damaged ({0}), and is being rebuilt from the archive")]
     Damaged(String),
+    /// The same, within one partition.
+    #[error(
+        "the index's partition after master height {start_height} is damaged ({reason}), and is being rebuilt from the archive"
+    )]
+    DamagedPartition {
+        /// The master height before the partition.
+        start_height: u64,
+        /// What is missing or malformed.
+        reason: String,
+    },
+    /// A read needs the partition after this master height.
+    #[error("the index's partition after master height {0} is being rebuilt from the archive")]
+    RebuildingPartition(u64),
+    /// One partition and all later ones must be rebuilt.
+    #[error("the index is being rebuilt after master height {start_height}: {reason}")]
+    InvalidPartitions {
+        /// The master height before the first of them.
+        start_height: u64,
+        /// Why they are invalid.
+        reason: String,
+    },
     /// The directory belongs to another chain.
     #[error("data_directory has chain id {found}; expected {expected}")]
     WrongChain {
@@ -56,6 +77,25 @@ impl IndexerError {
 
     pub(crate) fn new_invalid_block(reason: impl ToString) -> Self {
         Self::InvalidBlock(reason.to_string())
+    }
+
+    /// Attributes any damage to the partition after `start_height`.
+    pub(crate) fn locate_damage(self, start_height: u64) -> Self {
+        match self {
+            Self::Damaged(reason) => Self::DamagedPartition {
+                start_height,
+                reason,
+            },
+            other => other,
+        }
+    }
+
+    /// Whether a read has failed because a partition is being rebuilt, or will be.
+    pub(crate) fn is_rebuilding(&self) -> bool {
+        matches!(
+            self,
+            Self::RebuildingPartition(_) | Self::DamagedPartition { .. }
+        )
     }
 
     /// A full disk or a lack of file descriptors is no reason to delete the database. A truncated

@@ -14,9 +14,9 @@ use rubicon_types::{
 use crate::{
     IndexerError,
     error::Result,
-    keys::{AccountIndex, BlockPart, Location, encode_block_prefix, encode_master_key},
+    keys::{AccountIndex, BlockPart, Location, encode_block_prefix},
     legacy::build_outcome_tree,
-    reader::{Execution, Order, Reader, require_row},
+    reader::{Execution, Order, Reader},
     rows::{BlockEntry, BlockHead, BlockRow, PAGE_LENGTH, SlotRow},
 };
 
@@ -172,10 +172,7 @@ impl Reader<'_> {
         Ok(HeaderEvidence {
             header: row.head.header,
             inclusion: row.inclusion,
-            finality: require_row(
-                &self.database.content,
-                &encode_master_key(block.master_height),
-            )?,
+            finality: self.read_finality(block.master_height)?,
         })
     }
 

@@ -14,7 +14,7 @@ use crate::{
     gaps::Gap,
     inbound::{Inbound, limit_caches},
     ingest::TracedBlock,
-    keys::encode_master_key,
+    keys::{FIRST_TIME_KEY, encode_master_key},
     prefetch::{Prefetched, Prefetcher},
     rows::BlockRow,
     source::{LoadedMasterBlock, find_parent},
@@ -29,6 +29,10 @@ const MAX_INBOUND_BYTES: usize = 512 << 20;
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The chain time between two moves of the retention window.
 const EXPIRY_INTERVAL_MS: u64 = 60_000;
+
+/// The chain time that a partition covers, unless the retention window has fewer than [`PARTITIONS_PER_WINDOW`].
+const MAX_PARTITION_MS: u64 = 24 * 3_600_000;
+const PARTITIONS_PER_WINDOW: u64 = 8;
 
 /// Why the follower has stopped.
 pub(crate) enum Exit {
@@ -49,7 +53,7 @@ pub(crate) async fn follow_chain(
     mut shutdown: impl Future<Output = ()> + Unpin,
 ) -> Result<Exit> {
     let tip = database.get_tip();
-    let mut prefetcher = Prefetcher::start(history.clone(), tip.clone());
+    let mut prefetcher = Prefetcher::start(history.clone(), tip.clone(), None);
     let mut inbounds = Vec::from_iter(tip.shards.keys().copied().map(Inbound::new));
     let mut checkpoints = Checkpoints::new(database.clone());
     if let Some(block) = &tip.master_block {
@@ -70,7 +74,7 @@ pub(crate) async fn follow_chain(
             }
         }
         if prefetcher.epoch != history.verifier().latest_restart_epoch().number() {
-            prefetcher = Prefetcher::start(history.clone(), tip);
+            prefetcher = Prefetcher::start(history.clone(), tip, None);
             continue;
         }
         if let Some(master) = next.as_ref().map(|next| &next.loaded.master) {
@@ -88,12 +92,26 @@ pub(crate) async fn follow_chain(
         }
         let is_stalled = next.is_none();
         if let Some(next) = next {
+            let time_ms = next.loaded.master.summary.time_ms;
+            while is_head_finished(database, time_ms).await? {
+                checkpoints.start_partition().await?;
+            }
             index_master_block(database, history, &mut inbounds, next).await?;
         }
         if database.get_tip().get_time_ms() / EXPIRY_INTERVAL_MS
             > tip.get_time_ms() / EXPIRY_INTERVAL_MS
         {
-            database.run_job(|reader| reader.expire_blocks()).await?;
+            match database.run_job(|reader| reader.expire_blocks()).await {
+                // The window moves again once that partition is rebuilt.
+                Err(error) if error.is_rebuilding() => {}
+                result => result?,
+            }
+            // Only the newest boundary decides which partitions have expired.
+            if let Some(second) = database.get_partitions().get(1)
+                && (database.get_tip()).has_expired_blocks_up_to(&second.start.tip)
+            {
+                checkpoints.start_partition().await?;
+            }
         }
         if checkpoint_request_path.exists() {
             checkpoints.close().await?;
@@ -106,8 +124,25 @@ pub(crate) async fn follow_chain(
     }
 }
 
+/// Whether the head must end before the master block at `time_ms`.
+async fn is_head_finished(database: &Arc<Database>, time_ms: u64) -> Result<bool> {
+    let job = database.run_job(move |reader| {
+        let head = reader.database.get_head();
+        let duration_ms = MAX_PARTITION_MS.min(reader.tip.retention_ms / PARTITIONS_PER_WINDOW);
+        let Some(first_time_ms) = head.get_row::<u64>(|trees| &trees.index, &FIRST_TIME_KEY)?
+        else {
+            let row = (FIRST_TIME_KEY.into(), encode(&time_ms).into());
+            reader.database.insert_index_rows(vec![row]);
+            return Ok(false);
+        };
+        Ok(time_ms.saturating_sub(first_time_ms) >= duration_ms
+            && reader.tip.get_master_height() > head.get_start_height())
+    });
+    job.await
+}
+
 /// Writes the rows of the next master block, and then publishes the tip that includes them.
-async fn index_master_block(
+pub(crate) async fn index_master_block(
     database: &Arc<Database>,
     history: &History,
     inbounds: &mut [Inbound],
@@ -120,9 +155,8 @@ async fn index_master_block(
             .filter_map(|(_, block)| block.clone()),
     );
     if !other_blocks.is_empty() {
-        let time_ms = master.summary.time_ms;
         let job = database.run_job(move |reader| {
-            reader.write_references(&other_blocks, time_ms);
+            reader.write_references(&other_blocks, reader.may_lack_debits());
             Ok(())
         });
         job.await?;
@@ -166,7 +200,7 @@ async fn index_master_block(
             encode_master_key(master.summary.height).into(),
             encode(&master.proof).into(),
         );
-        database.insert_rows(&database.content, vec![row]);
+        database.insert_content_rows(vec![row]);
     }
     let has_all_blocks = next.loaded.blocks.iter().all(Option::is_some);
     let lost_heights = next.requested_height..=master.summary.height - u64::from(has_all_blocks);

@@ -1,7 +1,7 @@
 //! Opens the database, keeps it up to date, and replaces it when it is no longer usable.
 //!
-//! The database is `index/GENERATION` in the data directory. A rebuild starts the next generation,
-//! so work that is still running on the previous one cannot reach it.
+//! The database is `index/GENERATION` in the data directory. A rebuild of all partitions starts the next
+//! generation, so work that is still running on the previous one cannot reach it.
 
 use std::{
     convert::Infallible,
@@ -21,7 +21,7 @@ use tokio::{sync::watch, task::spawn_blocking};
 use crate::{
     History, IndexerError,
     balances::{maintain_anchors, write_opening_anchors},
-    database::Database,
+    database::{Database, report_rebuild},
     dropped::{count_dropped_files, save_dropped_payments, save_replaced_payments},
     error::Result,
     follower::{Exit, follow_chain},
@@ -30,6 +30,7 @@ use crate::{
     legacy,
     offline::{CHECKPOINT_REQUEST_FILE, INDEX_DIRECTORY, LOCK_FILE, list_generations},
     references::MISSING_REFERENCES_MESSAGE,
+    repair::{find_common_start, repair_partitions, write_earlier_references},
     service::Limits,
     tip::Tip,
 };
@@ -185,27 +186,49 @@ impl Indexer {
             // A subscriber gets each entry once, so its balance must be known by then.
             let index_blocks = async {
                 write_opening_anchors(&database, history, &config.load_opening_state).await?;
+                write_earlier_references(&database, history).await?;
                 let request_path = config.data_directory.join(CHECKPOINT_REQUEST_FILE);
                 follow_chain(&database, history, forks, &request_path, &mut shutdown).await
             };
             let exit = tokio::select! {
                 exit = index_blocks => exit,
                 Err(error) = maintain_anchors(&database, history) => Err(error),
-                height = wait_for_restored_block(&database, history) => Err(IndexerError::Damaged(
-                    format!("it lacks blocks at master height {height}, which the archive has again"),
-                )),
+                Err(error) = repair_partitions(&database, history) => Err(error),
+                height = wait_for_restored_block(&database, history) => Err(IndexerError::InvalidPartitions {
+                    start_height: height - 1,
+                    reason: format!("it lacks blocks at master height {height}, which the archive has again"),
+                }),
                 never = self.report_progress() => match never {},
                 never = history.follow_members() => match never {},
-                reason = database.damage.wait() => Err(IndexerError::Damaged(reason.clone())),
+                (start_height, reason) = database.damage.wait() => Err(IndexerError::InvalidPartitions {
+                    start_height: *start_height,
+                    reason: reason.clone(),
+                }),
             };
-            let reason = match exit {
+            let (max_height, reason) = match exit {
                 Ok(Exit::Closed) => return Ok(()),
                 Ok(Exit::Halted) => tokio::select! {
                     () = &mut shutdown => return Ok(()),
                     () = self.wait_for_recovery() => continue,
                 },
-                Ok(Exit::Dropped) => "a recovery dropped final blocks".to_owned(),
-                Err(IndexerError::Damaged(reason)) => reason,
+                Ok(Exit::Dropped) => tokio::select! {
+                    () = &mut shutdown => return Ok(()),
+                    never = history.follow_members() => match never {},
+                    height = find_common_start(&database, history) => {
+                        (height, "a recovery dropped final blocks".to_owned())
+                    }
+                },
+                Err(IndexerError::Damaged(reason)) => (0, reason),
+                Err(
+                    IndexerError::DamagedPartition {
+                        start_height,
+                        reason,
+                    }
+                    | IndexerError::InvalidPartitions {
+                        start_height,
+                        reason,
+                    },
+                ) => (start_height, reason),
                 Err(error) => return Err(error),
             };
             tokio::select! {
@@ -214,7 +237,7 @@ impl Indexer {
                 () = &mut shutdown => return Ok(()),
                 never = history.follow_members() => match never {},
             }
-            self.start_rebuild(reason).await?;
+            self.start_rebuild(max_height, reason).await?;
         }
         Ok(())
     }
@@ -229,6 +252,8 @@ impl Indexer {
             let tip = self.get_database().get_tip();
             let lag_ms = tip.compute_lag_ms(self.get_time_ms()).unwrap_or(0);
             metrics::gauge!("rubicon_indexer_master_height").set(tip.get_master_height() as f64);
+            metrics::gauge!("rubicon_indexer_disk_bytes")
+                .set(self.get_database().count_disk_bytes() as f64);
             metrics::gauge!("rubicon_indexer_lag_seconds").set(Duration::from_millis(lag_ms));
             metrics::gauge!("rubicon_indexer_incomplete_heights")
                 .set(count_incomplete_heights(&tip, &self.0.history) as f64);
@@ -255,9 +280,25 @@ impl Indexer {
         ignore_damage(save_dropped_payments(database, history, &config.data_directory).await)
     }
 
-    async fn start_rebuild(&self, reason: String) -> Result<()> {
-        let shared = self.0.clone();
-        let replace = move || shared.config.replace_database(&shared.history, &reason);
+    /// Discards the partitions with blocks above `max_height`.
+    async fn start_rebuild(&self, max_height: u64, reason: String) -> Result<()> {
+        let (shared, database) = (self.0.clone(), self.get_database());
+        let partitions = database.get_partitions();
+        // Only the newest boundary knows which blocks the earlier partitions may lack because they had expired.
+        let first_index = match database.get_tip().retention_ms {
+            u64::MAX => 0,
+            _ => partitions.len() - 1,
+        };
+        let start_height = (partitions[first_index..].iter())
+            .map(|partition| partition.get_start_height())
+            .rfind(|height| (1..=max_height).contains(height));
+        let replace = move || match start_height {
+            Some(start_height) => {
+                report_rebuild(start_height, &reason);
+                database.roll_back(start_height)
+            }
+            None => shared.config.replace_database(&shared.history, &reason),
+        };
         self.0
             .database
             .send_replace(Arc::new(spawn_blocking(replace).await??));
@@ -267,9 +308,11 @@ impl Indexer {
 
 /// A damaged index must still be replaced, although its dropped payments cannot be saved.
 fn ignore_damage(result: Result<()>) -> Result<()> {
-    if let Err(IndexerError::Damaged(reason)) = &result {
+    if let Err(error) = &result
+        && (error.is_rebuilding() || matches!(error, IndexerError::Damaged(_)))
+    {
         tracing::error!(
-            reason,
+            %error,
             "cannot read the payments that a recovery has undone"
         );
         return Ok(());
@@ -341,8 +384,7 @@ impl IndexerConfig {
 
     /// Creates the empty directory that the next [`Self::open_database`] uses.
     fn create_generation(&self, reason: &str) -> Result<()> {
-        tracing::error!(reason, "rebuilding the index from the archive");
-        metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
+        report_rebuild(0, reason);
         let directory = self.get_database_directory(self.delete_old_generations()? + 1);
         fs::create_dir(&directory)?;
         Ok(rubicon_api::sync_parent_directory(&directory)?)

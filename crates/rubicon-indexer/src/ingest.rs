@@ -233,9 +233,7 @@ impl BlockWriter<'_, '_> {
                 self.add_account_row(index, self.get_location(), ());
             }
             Some(reference) if emitted.is_some() && self.reader.may_lack_debits() => {
-                let time_ms = self.traced.trace.header.chain_time_ms;
-                self.index_rows
-                    .push(create_reference_row(id, reference, time_ms));
+                self.index_rows.push(create_reference_row(id, reference));
             }
             Some(_) => {}
         }
@@ -299,8 +297,8 @@ impl BlockWriter<'_, '_> {
         );
         self.index_rows.push((key, encode_short(&entry)));
         let database = self.reader.database;
-        database.insert_rows(&database.content, content);
-        database.insert_rows(&database.index, self.index_rows);
+        database.insert_content_rows(content);
+        database.insert_index_rows(self.index_rows);
         Ok(())
     }
 }

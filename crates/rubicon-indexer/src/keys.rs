@@ -1,4 +1,4 @@
-//! The keys of the two trees. Their integers are big-endian, and their values are Borsh-encoded.
+//! The keys of a partition's two trees, and of the balance tree. Their integers are big-endian, and their values are Borsh-encoded.
 //!
 //! ```text
 //! index     0                                           version:u32 Tip
@@ -7,11 +7,11 @@
 //!           3 shard:u8 H(account) location              SlotRow without a debit
 //!           4 shard:u8 H(account) location              SlotRow with a debit
 //!           5 shard:u8 H(account reference) location    empty
-//!           6 shard:u8 H(account) location              the balance before the location
 //!           7 shard:u8 H(account) location              SlotRow of one key change
 //!           7 shard:u8 H(counter) location              SlotRow of one payment under another named counter
 //!           8 id[..16]                                  ReferenceRow
 //!           9 shard:u8 H(account id) location           empty: a refund of the payment
+//!           253                                         the time of the partition's first master block
 //!           254                                         the master height up to which those rows are complete
 //!           255                                         GapDetails Vec<ApprovedEpochStart>
 //! content   master_height:u64                           FinalityProof
@@ -20,6 +20,8 @@
 //!           block 2 page:u32                            32 StoredPayments, in input order
 //!           block 3 0:u32                               the outcome tree's node above each payment page
 //!           block 4 0:u32                               the block's Bounces
+//! balances  0                                           master_height:u64 BTreeMap<ShardId, Anchor>
+//!           6 shard:u8 H(account) location              the balance before the location
 //!
 //! location  = height:u40 ordinal:u24
 //! block     = master_height:u64 shard:u8 height:u64
@@ -27,19 +29,22 @@
 //! ```
 //!
 //! An *ordinal* is a message's index in its block's execution order. The `content` keys rise with
-//! time, so compaction never rewrites them, and expired ones are dropped by whole files.
+//! time, so compaction never rewrites them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_api::entry_id::ORDINAL_BITS;
 use rubicon_ledger::Counter;
-use rubicon_types::{Address, Hash, ShardId, SourceBlock, decode};
+use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 pub(crate) const TIP_KEY: [u8; 1] = [0];
+pub(crate) const ANCHORS_KEY: [u8; 1] = [0];
+pub(crate) const FIRST_TIME_KEY: [u8; 1] = [253];
 pub(crate) const REFERENCE_HEIGHT_KEY: [u8; 1] = [254];
 pub(crate) const TIP_DETAILS_KEY: [u8; 1] = [255];
 const BLOCK_TAG: u8 = 1;
 const PAYMENT_TAG: u8 = 2;
-pub(crate) const REFERENCE_TAG: u8 = 8;
+pub(crate) const BALANCE_TAG: u8 = 6;
+const REFERENCE_TAG: u8 = 8;
 pub(crate) const MAX_ORDINAL: u32 = (1 << ORDINAL_BITS) - 1;
 
 /// A message's height and ordinal within its shard. It sorts in execution order.
@@ -112,7 +117,7 @@ pub(crate) fn encode_account_prefix(
             5,
             blake3::keyed_hash(&salt.0, &[&account.0, reference].concat()),
         ),
-        AccountIndex::Balances => (6, blake3::keyed_hash(&salt.0, &account.0)),
+        AccountIndex::Balances => (BALANCE_TAG, blake3::keyed_hash(&salt.0, &account.0)),
     };
     let mut prefix = [tag; 12];
     prefix[1] = shard.0;
@@ -122,6 +127,11 @@ pub(crate) fn encode_account_prefix(
 
 pub(crate) fn encode_block_prefix(shard: ShardId) -> [u8; 2] {
     [BLOCK_TAG, shard.0]
+}
+
+/// The shard of an account's or a block's prefix.
+pub(crate) fn get_prefix_shard(prefix: &[u8]) -> ShardId {
+    ShardId(prefix[1])
 }
 
 pub(crate) fn encode_index_key(prefix: &[u8], location: Location) -> lsm_tree::Slice {
@@ -142,15 +152,6 @@ pub(crate) fn encode_reference_key(id: &Hash) -> [u8; 17] {
     let mut key = encode_payment_key(id);
     key[0] = REFERENCE_TAG;
     key
-}
-
-/// The shard and location to which an index row belongs. The tip has none.
-pub(crate) fn locate_index_row(key: &[u8], value: &[u8]) -> Option<(ShardId, Location)> {
-    match key {
-        [PAYMENT_TAG, ..] => decode(value).ok(),
-        [_, shard, ..] => Some((ShardId(*shard), Location::from_key(key)?)),
-        _ => None,
-    }
 }
 
 /// The kinds of content rows of one block.

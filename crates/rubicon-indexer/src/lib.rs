@@ -41,6 +41,7 @@ mod offline;
 mod prefetch;
 mod reader;
 mod references;
+mod repair;
 mod retention;
 mod rows;
 mod scan;

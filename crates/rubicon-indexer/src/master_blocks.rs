@@ -5,8 +5,8 @@ use rubicon_types::{Header, SourceBlock};
 
 use crate::{
     error::Result,
-    keys::{BlockPart, encode_block_prefix, encode_master_key},
-    reader::{Order, Reader, require_row},
+    keys::{BlockPart, encode_block_prefix},
+    reader::{Order, Reader},
     rows::{BlockEntry, BlockRow, PAGE_LENGTH, StoredPayment},
 };
 
@@ -34,8 +34,7 @@ impl Reader<'_> {
             let row: BlockRow = self.read_part(block, BlockPart::Header)?;
             headers.push(row.head.header);
             if proven.is_none() {
-                let key = encode_master_key(block.master_height);
-                let proof = require_row(&self.database.content, &key)?;
+                let proof = self.read_finality(block.master_height)?;
                 proven = Some(ProvenBlock::new(row.inclusion.summary, proof));
             }
         }

@@ -44,14 +44,14 @@ pub(crate) struct Prefetcher {
 }
 
 impl Prefetcher {
-    /// Loads the master blocks after `tip`, except those that are lost or already expired.
-    pub fn start(history: History, tip: Arc<Tip>) -> Self {
+    /// Loads the master blocks from `first_height`, or else the unexpired ones after `tip`, except those that are lost.
+    pub fn start(history: History, tip: Arc<Tip>, first_height: Option<u64>) -> Self {
         let (sender, later_loads) = mpsc::channel(MAX_PREFETCHED_MASTER_BLOCKS);
         Self {
             epoch: history.verifier().latest_restart_epoch().number(),
             next_load: None,
             later_loads,
-            _task: spawn_task(start_loads(history, tip, sender)),
+            _task: spawn_task(start_loads(history, tip, first_height, sender)),
         }
     }
 
@@ -79,9 +79,17 @@ fn spawn_task<T: Send + 'static>(
     handle
 }
 
-async fn start_loads(history: History, tip: Arc<Tip>, loads: mpsc::Sender<Load>) {
+async fn start_loads(
+    history: History,
+    tip: Arc<Tip>,
+    first_height: Option<u64>,
+    loads: mpsc::Sender<Load>,
+) {
     let permits = Arc::new(Semaphore::new(MAX_PREFETCHED_MESSAGES as usize));
-    let mut height = retry_archive(|| find_start_height(history.reader(), &tip)).await;
+    let mut height = match first_height {
+        Some(height) => height,
+        None => retry_archive(|| find_start_height(history.reader(), &tip)).await,
+    };
     while let Ok(slot) = loads.reserve().await {
         let master = history.wait_for_next_master_block(height).await;
         let requested_height = std::mem::replace(&mut height, master.summary.height + 1);

@@ -1,26 +1,24 @@
 //! Reads rows as of one tip.
 
-use std::{ops::Range, rc::Rc};
+use std::{ops::Range, rc::Rc, sync::Arc};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use itertools::Itertools;
-use lsm_tree::{AbstractTree, Guard};
 use rubicon_ledger::{Counter, SignedPayment};
+use rubicon_master::FinalityProof;
 use rubicon_types::{Address, Hash, ShardId, SourceBlock};
 
 use crate::{
     IndexerError,
-    database::{Database, LATEST},
+    database::{Database, Partition},
     error::Result,
     keys::{
         AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
-        encode_content_key, encode_index_key, encode_payment_key,
+        encode_content_key, encode_index_key, encode_master_key, encode_payment_key,
+        get_prefix_shard,
     },
-    rows::{
-        BlockEntry, BlockRow, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage, StoredPayment,
-        decode_row,
-    },
+    rows::{BlockEntry, BlockRow, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage, StoredPayment},
     tip::Tip,
 };
 
@@ -67,6 +65,8 @@ type CachedPage<T> = Option<((SourceBlock, u32), Rc<[T]>)>;
 pub(crate) struct Reader<'a> {
     pub database: &'a Database,
     pub tip: &'a Tip,
+    /// They cover the retained blocks of `tip`.
+    pub partitions: Arc<[Partition]>,
     /// The slots that this request has added up for balances.
     pub summed_slot_count: usize,
     last_block: Option<StoredBlock>,
@@ -75,10 +75,11 @@ pub(crate) struct Reader<'a> {
 }
 
 impl<'a> Reader<'a> {
-    pub fn new(database: &'a Database, tip: &'a Tip) -> Self {
+    pub fn new(database: &'a Database, tip: &'a Tip, partitions: Arc<[Partition]>) -> Self {
         Self {
             database,
             tip,
+            partitions,
             summed_slot_count: 0,
             last_block: None,
             last_messages: None,
@@ -94,6 +95,37 @@ impl<'a> Reader<'a> {
         encode_account_prefix(&self.tip.salt, index, self.get_shard(account), account)
     }
 
+    /// The index of each partition that `locations` of `shard` overlap, with its part of them.
+    fn split_locations(
+        &self,
+        shard: ShardId,
+        locations: Range<Location>,
+    ) -> Vec<(usize, Range<Location>)> {
+        let starts = (self.partitions.iter()).map(|partition| partition.get_first_location(shard));
+        let ends = starts.clone().skip(1).chain([locations.end]);
+        (starts.zip(ends))
+            .map(|(start, end)| start.max(locations.start)..end.min(locations.end))
+            .enumerate()
+            .filter(|(_, part)| !part.is_empty())
+            .collect()
+    }
+
+    /// Concatenates what `list` returns for each partition's part of `locations`. A partition is read only when it is reached.
+    fn chain_partitions<T: 'static>(
+        &self,
+        shard: ShardId,
+        locations: Range<Location>,
+        order: Order,
+        list: impl Fn(&Partition, Range<Location>) -> IndexRows<T> + 'static,
+    ) -> IndexRows<T> {
+        let (parts, partitions) = (
+            self.split_locations(shard, locations),
+            self.partitions.clone(),
+        );
+        let parts = order.arrange(parts.into_iter());
+        Box::new(parts.flat_map(move |(index, part)| list(&partitions[index], part)))
+    }
+
     /// The index rows with `prefix` at `locations`.
     pub fn list_rows<T: BorshDeserialize + 'static>(
         &self,
@@ -101,17 +133,10 @@ impl<'a> Reader<'a> {
         locations: Range<Location>,
         order: Order,
     ) -> IndexRows<T> {
-        if locations.is_empty() {
-            return Box::new(std::iter::empty());
-        }
-        let keys =
-            encode_index_key(prefix, locations.start)..encode_index_key(prefix, locations.end);
-        order.arrange(self.database.index.range(keys, LATEST, None).map(|row| {
-            let (key, value) = row.into_inner()?;
-            let location =
-                Location::from_key(&key).expect("the key is between two that end with a location");
-            Ok((location, decode_row(&value)?))
-        }))
+        let (shard, prefix) = (get_prefix_shard(prefix), prefix.to_vec());
+        self.chain_partitions(shard, locations, order, move |partition, part| {
+            partition.list_rows(&prefix, part, order)
+        })
     }
 
     /// The first row with `prefix` at `locations` that satisfies `is_reached`, as every later one must.
@@ -122,9 +147,19 @@ impl<'a> Reader<'a> {
         is_reached: impl Fn(Location, &T) -> Result<bool>,
     ) -> Result<Option<(Location, T)>> {
         let end = locations.end;
+        // Doubling the distance from the newest partition finds a recent row without the old ones.
+        let parts = self.split_locations(get_prefix_shard(prefix), locations.clone());
+        let distances = (0..).map(|exponent| 1 << exponent);
+        let mut starts = (distances.take_while(|distance| *distance < parts.len()))
+            .map(|distance| parts[parts.len() - distance].1.start);
         while locations.start.height() + 1 < locations.end.height() {
-            let middle =
-                Location::new(locations.start.height().midpoint(locations.end.height()), 0);
+            let middle = starts
+                .next()
+                .filter(|start| locations.start < *start)
+                .unwrap_or(Location::new(
+                    locations.start.height().midpoint(locations.end.height()),
+                    0,
+                ));
             match self
                 .list_rows(prefix, middle..locations.end, Order::OldestFirst)
                 .next()
@@ -152,11 +187,27 @@ impl<'a> Reader<'a> {
         is_reached: impl Fn(&BlockEntry) -> bool,
     ) -> Result<Location> {
         let locations = self.tip.get_shard(shard)?.get_locations();
-        let found = self.search_rows(
-            &encode_block_prefix(shard),
-            locations.clone(),
-            |_, entry| Ok(is_reached(entry)),
-        )?;
+        // The boundaries select the partition, so that the search reads no other.
+        let index = self.partitions[1..].partition_point(|next| {
+            !is_reached(&BlockEntry {
+                master_height: next.get_start_height(),
+                chain_time_ms: next.start.tip.shards[&shard].chain_time_ms,
+            })
+        });
+        let get_start = |partition: &Partition| {
+            (partition.get_first_location(shard)).clamp(locations.start, locations.end)
+        };
+        let start = get_start(&self.partitions[index]);
+        let end = self
+            .partitions
+            .get(index + 1)
+            .map_or(locations.end, get_start);
+        let prefix = encode_block_prefix(shard);
+        let mut found = self.search_rows(&prefix, start..end, |_, entry| Ok(is_reached(entry)))?;
+        if found.is_none() {
+            let mut later = self.list_rows(&prefix, end..locations.end, Order::OldestFirst);
+            found = later.next().transpose()?;
+        }
         Ok(found.map_or(locations.end, |(location, _)| location))
     }
 
@@ -167,22 +218,27 @@ impl<'a> Reader<'a> {
         locations: Range<Location>,
         order: Order,
     ) -> IndexRows<SlotRow> {
-        let [credits, debits] = [
+        let prefixes = [
             AccountIndex::CreditSlots,
             AccountIndex::Counter(Counter::Payments),
         ]
-        .map(|index| {
-            self.list_rows(
-                &self.encode_prefix(index, account),
-                locations.clone(),
-                order,
-            )
-        });
-        Box::new(
-            credits.merge_by(debits, move |left, right| match (left, right) {
-                (Ok((left, _)), Ok((right, _))) => (left < right) == (order == Order::OldestFirst),
-                _ => left.is_err(),
-            }),
+        .map(|index| self.encode_prefix(index, account));
+        self.chain_partitions(
+            self.get_shard(account),
+            locations,
+            order,
+            move |partition, part| {
+                let [credits, debits] =
+                    prefixes.map(|prefix| partition.list_rows(&prefix, part.clone(), order));
+                Box::new(
+                    credits.merge_by(debits, move |left, right| match (left, right) {
+                        (Ok((left, _)), Ok((right, _))) => {
+                            (left < right) == (order == Order::OldestFirst)
+                        }
+                        _ => left.is_err(),
+                    }),
+                )
+            },
         )
     }
 
@@ -194,11 +250,14 @@ impl<'a> Reader<'a> {
         {
             return Ok(block);
         }
-        let key = encode_index_key(&encode_block_prefix(shard), Location::new(height, 0));
+        let location = Location::new(height, 0);
+        let key = encode_index_key(&encode_block_prefix(shard), location);
+        let index =
+            self.partitions[1..].partition_point(|next| next.get_first_location(shard) <= location);
         let BlockEntry {
             master_height,
             chain_time_ms,
-        } = require_row(&self.database.index, &key)?;
+        } = self.partitions[index].require_row(|trees| &trees.index, &key)?;
         let id = SourceBlock {
             master_height,
             shard,
@@ -209,7 +268,17 @@ impl<'a> Reader<'a> {
 
     /// Reads a `part` of `block` that has one row.
     pub fn read_part<T: BorshDeserialize>(&self, block: SourceBlock, part: BlockPart) -> Result<T> {
-        require_row(&self.database.content, &encode_content_key(block, part, 0))
+        let key = encode_content_key(block, part, 0);
+        read_content(&self.partitions, block.master_height, &key)
+    }
+
+    /// The proof of the master block at `master_height`, which must list a stored block.
+    pub fn read_finality(&self, master_height: u64) -> Result<FinalityProof> {
+        read_content(
+            &self.partitions,
+            master_height,
+            &encode_master_key(master_height),
+        )
     }
 
     pub fn read_message(
@@ -222,7 +291,7 @@ impl<'a> Reader<'a> {
             location.ordinal(),
         );
         let page = read_page(
-            self.database,
+            &self.partitions,
             &mut self.last_messages,
             block.id,
             BlockPart::Messages,
@@ -238,7 +307,7 @@ impl<'a> Reader<'a> {
         input_index: u32,
     ) -> Result<Rc<[StoredPayment<'static>]>> {
         read_page(
-            self.database,
+            &self.partitions,
             &mut self.last_payments,
             block,
             BlockPart::Payments,
@@ -276,10 +345,22 @@ impl<'a> Reader<'a> {
 
     /// The execution in which the payment `id` used its sequence number.
     pub fn find_debit(&mut self, id: &Hash) -> Result<Option<Execution>> {
-        let Some(value) = self.database.index.get(encode_payment_key(id), LATEST)? else {
+        let mut result = Ok(None);
+        for partition in self.partitions.clone().iter().rev() {
+            match self.find_debit_in(partition, id) {
+                Ok(None) => {}
+                Err(error @ IndexerError::RebuildingPartition(_)) => result = Err(error),
+                found => return found,
+            }
+        }
+        result
+    }
+
+    pub fn find_debit_in(&mut self, partition: &Partition, id: &Hash) -> Result<Option<Execution>> {
+        let key = encode_payment_key(id);
+        let Some((shard, location)) = partition.get_row(|trees| &trees.index, &key)? else {
             return Ok(None);
         };
-        let (shard, location) = decode_row(&value)?;
         if !self
             .tip
             .get_shard(shard)?
@@ -292,14 +373,16 @@ impl<'a> Reader<'a> {
         Ok(execution.filter(|execution| execution.payment.id() == id))
     }
 
-    /// Fails unless `content` has the newest retained block of each shard.
+    /// Fails unless the head's `content` has its newest retained block of each shard.
     pub fn check_newest_blocks(&mut self) -> Result<()> {
+        let head = self.database.get_head();
         for (&shard, tip) in &self.tip.shards {
             if let Some(height) = tip
                 .stored_run
                 .clone()
                 .last()
                 .filter(|&height| height > tip.expired_height)
+                .filter(|&height| height >= head.get_first_location(shard).height())
             {
                 let block = self.get_block(shard, height)?;
                 self.read_part::<BlockRow>(block.id, BlockPart::Header)?;
@@ -309,17 +392,19 @@ impl<'a> Reader<'a> {
     }
 }
 
-/// Reads a row that another row refers to.
-pub(crate) fn require_row<T: BorshDeserialize>(tree: &impl AbstractTree, key: &[u8]) -> Result<T> {
-    match tree.get(key, LATEST)? {
-        Some(value) => decode_row(&value),
-        None => Err(IndexerError::Damaged(format!("row {key:?} is missing"))),
-    }
+/// Reads a content row of the master block at `master_height`.
+fn read_content<T: BorshDeserialize>(
+    partitions: &[Partition],
+    master_height: u64,
+    key: &[u8],
+) -> Result<T> {
+    let index = partitions[1..].partition_point(|next| next.get_start_height() < master_height);
+    partitions[index].require_row(|trees| &trees.content, key)
 }
 
 /// The page that holds item `item_index` of `part`.
 fn read_page<T: BorshDeserialize>(
-    database: &Database,
+    partitions: &[Partition],
     cache: &mut CachedPage<T>,
     block: SourceBlock,
     part: BlockPart,
@@ -329,8 +414,9 @@ fn read_page<T: BorshDeserialize>(
     if let Some((_, page)) = cache.as_ref().filter(|(id, _)| *id == (block, page_index)) {
         return Ok(page.clone());
     }
-    let page: Vec<T> = require_row(
-        &database.content,
+    let page: Vec<T> = read_content(
+        partitions,
+        block.master_height,
         &encode_content_key(block, part, page_index),
     )?;
     Ok(cache.insert(((block, page_index), page.into())).1.clone())

@@ -7,16 +7,15 @@
 
 use std::ops::Range;
 
-use lsm_tree::AbstractTree;
 use rubicon_api::proto::HistoryGap;
 use rubicon_types::{Address, Hash, encode};
 
 use crate::{
-    database::{LATEST, Row},
+    database::Row,
     error::Result,
     keys::{AccountIndex, Location, encode_reference_key},
     reader::{Order, Reader},
-    rows::{ReferenceRow, decode_row},
+    rows::ReferenceRow,
     source::LoadedBlock,
 };
 
@@ -26,9 +25,9 @@ pub(crate) const MISSING_REFERENCES_MESSAGE: &str = "a search by reference needs
 /// No search has this reference.
 pub(crate) const UNKNOWN_REFERENCE: &[u8] = &[];
 
-pub(crate) fn create_reference_row(id: &Hash, reference: &[u8], time_ms: u64) -> Row {
+pub(crate) fn create_reference_row(id: &Hash, reference: &[u8]) -> Row {
     let value = encode(&ReferenceRow {
-        time_ms,
+        unused: 0,
         reference: reference.into(),
     });
     (encode_reference_key(id).into(), value.into())
@@ -40,25 +39,35 @@ impl Reader<'_> {
         self.tip.retention_ms != u64::MAX || !self.tip.lost_blocks.is_empty()
     }
 
-    /// Stores the references of `blocks`, whose shards are not indexed, as of the chain time `time_ms`.
-    pub fn write_references(&self, blocks: &[LoadedBlock], time_ms: u64) {
+    /// Stores the references of `blocks`, whose payments the head does not index.
+    pub fn write_references(&self, blocks: &[LoadedBlock], includes_empty: bool) {
         let rows = (blocks.iter().flat_map(LoadedBlock::payments))
-            .filter(|payment| !payment.reference().is_empty() || self.may_lack_debits())
-            .map(|payment| create_reference_row(payment.id(), payment.reference(), time_ms));
-        (self.database).insert_rows(&self.database.index, rows.collect());
+            .filter(|payment| !payment.reference().is_empty() || includes_empty)
+            .map(|payment| create_reference_row(payment.id(), payment.reference()));
+        self.database.insert_index_rows(rows.collect());
     }
 
     /// The reference of the payment `id`, unless the block of its debit is unavailable.
     pub fn find_reference(&mut self, id: &Hash) -> Result<Option<Vec<u8>>> {
-        if let Some(debit) = self.find_debit(id)? {
-            return Ok(Some(debit.payment.reference().to_vec()));
+        let (partitions, key) = (self.partitions.clone(), encode_reference_key(id));
+        let mut is_complete = !self.may_lack_debits();
+        for partition in partitions.iter().rev() {
+            let found = match self.find_debit_in(partition, id) {
+                Ok(Some(debit)) => Ok(Some(debit.payment.reference().to_vec())),
+                Ok(None) => (partition.get_row(|trees| &trees.index, &key))
+                    .map(|row| row.map(|row: ReferenceRow<'_>| row.reference.into())),
+                Err(error) => Err(error),
+            };
+            match found {
+                Ok(None) => {}
+                Err(error) if error.is_rebuilding() => {
+                    self.database.report_damage(&partitions, &error);
+                    is_complete = false;
+                }
+                found => return found,
+            }
         }
-        match self.database.index.get(encode_reference_key(id), LATEST)? {
-            Some(value) => Ok(Some(
-                decode_row::<ReferenceRow<'_>>(&value)?.reference.into(),
-            )),
-            None => Ok((!self.may_lack_debits()).then(Vec::new)),
-        }
+        Ok(is_complete.then(Vec::new))
     }
 
     /// The master heights that span the entries of `account` at `locations` without a known reference.

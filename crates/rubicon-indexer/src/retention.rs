@@ -39,8 +39,8 @@ pub(crate) async fn find_start_height(
 }
 
 impl Reader<'_> {
-    /// Removes the blocks that have left the retention window from the tip. Compaction deletes
-    /// their rows once that tip is durable.
+    /// Removes the blocks that have left the retention window from the tip. Their rows are
+    /// deleted with their partition.
     pub fn expire_blocks(&mut self) -> Result<()> {
         let Some(first_time_ms) = self.tip.get_time_ms().checked_sub(self.tip.retention_ms) else {
             return Ok(());

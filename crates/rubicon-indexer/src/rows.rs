@@ -28,8 +28,8 @@ pub(crate) struct BlockEntry {
 /// The reference of a payment of a shard that is not indexed.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) struct ReferenceRow<'a> {
-    /// The time of the payment's master block.
-    pub time_ms: u64,
+    /// Releases up to 0.6.0 stored the time of the payment's master block here.
+    pub unused: u64,
     pub reference: Cow<'a, [u8]>,
 }
 

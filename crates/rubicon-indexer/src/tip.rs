@@ -117,6 +117,27 @@ impl Tip {
         self.get_summary().map_or(0, |summary| summary.time_ms)
     }
 
+    /// Whether every block up to the newest of `earlier` is outside the retention window.
+    pub fn has_expired_blocks_up_to(&self, earlier: &Self) -> bool {
+        self.first_master_height > earlier.get_master_height()
+            && self.get_time_ms().saturating_sub(earlier.get_time_ms()) > self.retention_ms
+    }
+
+    /// Whether it lacks anything from master height `min_height` on that `other` does not list as missing.
+    pub fn has_gap_outside(&self, other: &Self, min_height: u64) -> bool {
+        let is_outside = |gaps: &[Gap], known: &[Gap]| {
+            (gaps.iter().filter(|gap| gap.last_height >= min_height)).any(|gap| {
+                !known.iter().any(|known| {
+                    known.first_height <= gap.first_height.max(min_height)
+                        && gap.last_height <= known.last_height
+                })
+            })
+        };
+        let mut shards = self.shards.values().zip(other.shards.values());
+        is_outside(&self.lost_blocks, &other.lost_blocks)
+            || shards.any(|(shard, known)| is_outside(&shard.gaps, &known.gaps))
+    }
+
     /// The age of the newest indexed master block, if there is one.
     pub fn compute_lag_ms(&self, now_ms: u64) -> Option<u64> {
         Some(now_ms.saturating_sub(self.get_summary()?.time_ms))

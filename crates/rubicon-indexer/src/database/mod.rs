@@ -1,127 +1,113 @@
-//! Two LSM trees without a journal, and the checkpoints that make them durable.
+//! The index's partitions, and the checkpoints that make the newest one, the *head*, durable.
 //!
-//! A checkpoint writes the tip to `index`, seals both memtables, and flushes `content` before
-//! `index`. A flush syncs new files and then renames one, so a power loss leaves either checkpoint.
+//! A checkpoint writes the tip to the head's `index`, rotates the memtables, and flushes `content`,
+//! `index` and the balances in that order. So a power loss leaves either checkpoint.
 
+mod balance_tree;
+mod layout;
 mod manifest;
+mod opening;
+mod partition;
+mod stored_tip;
 
-use std::{
-    path::Path,
-    sync::{Arc, Mutex, PoisonError},
-};
+use std::{ops::Range, sync::Arc};
 
-use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo,
-    SequenceNumberCounter, Slice,
-    compaction::{CompactionFilter, Factory, ItemAccessor, Leveled, Verdict, filter::Context},
-    config::{BlockSizePolicy, CompressionPolicy, FilterPolicy},
-};
+use lsm_tree::{AbstractTree, SeqNo, Slice};
 use rubicon_api::Code;
 use rubicon_master::FinalityVerifier;
-use rubicon_types::{ApprovedEpochStart, decode, encode};
 use tokio::sync::{SetOnce, watch};
 
-pub(crate) use self::manifest::verify_manifest;
+use self::layout::{Component, Layout, Tree};
+pub(crate) use self::{
+    balance_tree::BalanceTree,
+    manifest::verify_manifest,
+    partition::{Partition, PartitionState, Trees},
+    stored_tip::StoredTip,
+};
 use crate::{
     IndexerError,
     error::Result,
-    keys::{
-        REFERENCE_HEIGHT_KEY, REFERENCE_TAG, TIP_DETAILS_KEY, TIP_KEY, encode_master_key,
-        locate_index_row,
-    },
-    reader::Reader,
-    rows::{ReferenceRow, decode_row},
-    tip::{GapDetails, Tip},
+    keys::Location,
+    reader::{IndexRows, Order, Reader},
+    tip::Tip,
 };
 
-const FORMAT_VERSION: u32 = 2;
-const CACHE_BYTES: u64 = 128 << 20;
-const MAX_OPEN_FILES: usize = 512;
 /// No reader needs an older version of a row.
 pub(crate) const LATEST: SeqNo = SeqNo::MAX;
 
 pub(crate) type Row = (Slice, Slice);
 
 pub(crate) struct Database {
-    pub index: AnyTree,
-    pub content: AnyTree,
+    layout: Layout,
+    /// Ascending. The head is complete, and is added before the tip enters it.
+    pub partitions: watch::Sender<Arc<[Partition]>>,
+    /// The rebuild of a partition has none.
+    balances: Option<Arc<BalanceTree>>,
     pub tip: watch::Sender<Arc<Tip>>,
     /// Knows the epoch of every indexed block, because each checkpoint stores its epoch starts.
     pub verifier: FinalityVerifier,
-    /// The first damage that a read found.
-    pub damage: SetOnce<String>,
-    /// Whether a release up to 0.5.0, which stored no other shards' references, indexed a part of the shards.
+    /// The first damage that a read found in the head or in no particular partition: the start height
+    /// of the first partition to discard, and the reason.
+    pub damage: SetOnce<(u64, String)>,
+    /// See [`StoredTip::lacks_references`].
     pub lacks_references: bool,
-    sequence_numbers: SequenceNumberCounter,
-    expiry: Arc<Expiry>,
+}
+
+/// Logs and counts that the partition after `start_height` will be rebuilt.
+pub(crate) fn report_rebuild(start_height: u64, reason: &str) {
+    tracing::error!(
+        reason,
+        start_height,
+        "rebuilding the index from the archive"
+    );
+    metrics::counter!("rubicon_indexer_rebuilds_total").increment(1);
 }
 
 impl Database {
-    /// Opens the database in `directory`, or creates it with `empty_tip`.
-    pub fn open(directory: &Path, empty_tip: Tip, verifier: FinalityVerifier) -> Result<Self> {
-        for name in ["index", "content"] {
-            verify_manifest(&directory.join(name)).map_err(IndexerError::from_read_error)?;
-        }
-        let sequence_numbers = SequenceNumberCounter::default();
-        let cache = Arc::new(Cache::with_capacity_bytes(CACHE_BYTES));
-        let files = Arc::new(DescriptorTable::new(MAX_OPEN_FILES));
-        let configure = |name: &str, block_bytes: u32| {
-            Config::new(
-                directory.join(name),
-                sequence_numbers.clone(),
-                SequenceNumberCounter::default(),
-            )
-            .use_cache(cache.clone())
-            .use_descriptor_table(Some(files.clone()))
-            .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
-            .data_block_size_policy(BlockSizePolicy::all(block_bytes))
-        };
-        let expiry = Arc::new(Expiry(Mutex::new(Arc::new(empty_tip.clone()))));
-        let index = configure("index", 4 << 10)
-            .with_compaction_filter_factory(Some(expiry.clone()))
-            .open()?;
-        // A content key that is read always exists.
-        let content = configure("content", 8 << 10)
-            .filter_policy(FilterPolicy::disabled())
-            .open()?;
-        let highest = index
-            .get_highest_persisted_seqno()
-            .max(content.get_highest_persisted_seqno());
-        sequence_numbers.set(highest.map_or(1, |highest| highest + 1));
-        let chain_id = empty_tip.chain_id;
-        let mut tip = match index.get(TIP_KEY, LATEST)? {
-            Some(bytes) => decode_tip(&bytes)?,
-            None => empty_tip,
-        };
-        let details = index.get(TIP_DETAILS_KEY, LATEST)?;
-        let details: Option<(GapDetails, Vec<ApprovedEpochStart>)> =
-            details.as_deref().map(decode_tip).transpose()?;
-        let (gap_details, starts) = details.unzip();
-        tip.set_gap_details(gap_details);
-        if let Some(starts) = starts.filter(|_| tip.chain_id == chain_id) {
-            (verifier.add_epoch_starts(&starts))
-                .map_err(|error| IndexerError::Damaged(error.to_string()))?;
-        }
-        let reference_row = index.get(REFERENCE_HEIGHT_KEY, LATEST)?;
-        let reference_height = reference_row.as_deref().map_or(Ok(0), decode_row::<u64>)?;
-        let database = Self {
-            lacks_references: tip.shards.len() < tip.shard_count.into()
-                && reference_height < tip.get_master_height(),
+    fn new(
+        layout: Layout,
+        partitions: Vec<Partition>,
+        stored: StoredTip,
+        verifier: FinalityVerifier,
+        balances: Option<Arc<BalanceTree>>,
+    ) -> Self {
+        Self {
+            layout,
+            partitions: watch::Sender::new(partitions.into()),
+            balances,
+            tip: watch::Sender::new(stored.tip),
             verifier,
-            index,
-            content,
-            tip: watch::Sender::new(Arc::new(tip)),
             damage: SetOnce::new(),
-            sequence_numbers,
-            expiry,
-        };
-        // A tree that has lost all of its files opens as an empty one.
-        database.read(|reader| reader.check_newest_blocks())?;
-        Ok(database)
+            lacks_references: stored.lacks_references,
+        }
     }
 
     pub fn get_tip(&self) -> Arc<Tip> {
         self.tip.borrow().clone()
+    }
+
+    pub fn get_partitions(&self) -> Arc<[Partition]> {
+        self.partitions.borrow().clone()
+    }
+
+    pub fn get_head(&self) -> Partition {
+        let partitions = self.partitions.borrow();
+        partitions.last().expect("the head never expires").clone()
+    }
+
+    pub fn get_head_trees(&self) -> Arc<Trees> {
+        (self.get_head().get_trees().cloned()).expect("the head is complete")
+    }
+
+    pub fn set_partition_state(&self, start_height: u64, state: PartitionState) {
+        self.partitions.send_modify(|partitions| {
+            let mut partitions = Arc::make_mut(partitions).iter_mut();
+            if let Some(partition) =
+                partitions.find(|entry| entry.get_start_height() == start_height)
+            {
+                partition.state = state;
+            }
+        });
     }
 
     /// Whether a recovery has dropped the newest indexed master block.
@@ -136,15 +122,42 @@ impl Database {
     /// Calls `read` with a reader of the current tip, and reports the damage that it finds.
     fn read<T>(&self, read: impl FnOnce(&mut Reader<'_>) -> Result<T>) -> Result<T> {
         let tip = self.get_tip();
-        let result = read(&mut Reader::new(self, &tip));
-        if self.expiry.has_passed(&tip) {
+        let partitions = self.get_partitions();
+        let result = read(&mut Reader::new(self, &tip, partitions.clone()));
+        if (self.balances.as_ref()).is_some_and(|balances| balances.has_expired_rows_of(&tip)) {
             let message = "the retention window moved during the read";
             return Err(IndexerError::new_request(Code::Unavailable, message));
         }
-        if let Err(IndexerError::Damaged(reason)) = &result {
-            let _ = self.damage.set(reason.clone());
+        if let Err(error) = &result {
+            self.report_damage(&partitions, error);
         }
         result
+    }
+
+    /// Has the part of `read_partitions` rebuilt that `error` shows to be damaged, if any.
+    pub fn report_damage(&self, read_partitions: &[Partition], error: &IndexerError) {
+        let (start_height, reason) = match error {
+            IndexerError::Damaged(reason) => return drop(self.damage.set((0, reason.clone()))),
+            IndexerError::DamagedPartition {
+                start_height,
+                reason,
+            } => (*start_height, reason),
+            _ => return,
+        };
+        if start_height == self.get_head().get_start_height() {
+            return drop(self.damage.set((start_height, reason.clone())));
+        }
+        let find_trees = |partitions: &[Partition]| {
+            let partition =
+                (partitions.iter()).find(|entry| entry.get_start_height() == start_height);
+            partition?.get_trees().ok().map(Arc::as_ptr)
+        };
+        // It may have expired or been rebuilt during the read.
+        let current = find_trees(&self.get_partitions());
+        if current.is_some() && current == find_trees(read_partitions) {
+            report_rebuild(start_height, reason);
+            self.set_partition_state(start_height, PartitionState::Damaged);
+        }
     }
 
     /// Calls `job` with a reader of the current tip, on a thread that may block.
@@ -156,132 +169,136 @@ impl Database {
         tokio::task::spawn_blocking(move || database.read(job)).await?
     }
 
-    /// Adds `rows` to `tree`, which is `index` or `content`.
-    pub fn insert_rows(&self, tree: &AnyTree, mut rows: Vec<Row>) {
-        // Inserting in key order keeps the memtable's search path in the cache.
-        rows.sort_unstable_by(|left, right| left.0[..].cmp(&right.0[..]));
-        let sequence_number = self.sequence_numbers.next();
-        for (key, value) in rows {
-            tree.insert(key, value, sequence_number);
-        }
+    pub fn insert_index_rows(&self, rows: Vec<Row>) {
+        self.get_head_trees().index.insert_rows(rows);
+    }
+
+    pub fn insert_content_rows(&self, rows: Vec<Row>) {
+        self.get_head_trees().content.insert_rows(rows);
+    }
+
+    fn get_balance_tree(&self) -> &Tree {
+        &self
+            .balances
+            .as_ref()
+            .expect("a rebuild reads no balance")
+            .tree
+    }
+
+    pub fn insert_balance_rows(&self, rows: Vec<Row>) {
+        self.get_balance_tree().insert_rows(rows);
+    }
+
+    /// The balance rows with `prefix` at `locations`. Replacing the head replaces them too.
+    pub fn list_balance_rows(
+        &self,
+        prefix: &[u8],
+        locations: Range<Location>,
+        order: Order,
+    ) -> IndexRows<u64> {
+        let (tree, start_height) = (
+            &self.get_balance_tree().rows,
+            self.get_head().get_start_height(),
+        );
+        partition::list_tree_rows(tree, start_height, prefix, locations, order)
     }
 
     /// The size of the rows that no checkpoint includes yet.
     pub fn count_unsealed_bytes(&self) -> u64 {
-        self.index.active_memtable().size() + self.content.active_memtable().size()
+        let trees = self.get_head_trees();
+        (trees.list_trees().into_iter())
+            .chain(self.balances.iter().map(|balances| &balances.tree))
+            .map(|tree| tree.rows.active_memtable().size())
+            .sum()
     }
 
-    /// Starts a checkpoint, and returns its tip. No block above the tip may have any row yet.
-    pub fn seal_checkpoint(&self) -> Arc<Tip> {
-        let tip = self.get_tip();
-        let row = (TIP_KEY.into(), encode(&(FORMAT_VERSION, &tip)).into());
-        let details = encode(&(
-            FORMAT_VERSION,
-            tip.get_gap_details(),
-            self.verifier.list_epoch_starts(),
-        ));
-        let reference_height = match self.lacks_references {
-            true => 0,
-            false => tip.get_master_height(),
+    pub fn count_disk_bytes(&self) -> u64 {
+        let partitions = self.get_partitions();
+        (partitions.iter().flat_map(Partition::get_trees))
+            .flat_map(|trees| trees.list_trees())
+            .chain(self.balances.iter().map(|balances| &balances.tree))
+            .map(|tree| tree.rows.disk_space())
+            .sum()
+    }
+
+    /// Starts a checkpoint. No block above the tip may have any row yet.
+    pub fn seal_checkpoint(&self) -> Checkpoint {
+        let stored = StoredTip {
+            tip: self.get_tip(),
+            epoch_starts: self.verifier.list_epoch_starts(),
+            lacks_references: self.lacks_references,
         };
-        let height_row = (
-            REFERENCE_HEIGHT_KEY.into(),
-            encode(&reference_height).into(),
-        );
-        self.insert_rows(
-            &self.index,
-            vec![row, height_row, (TIP_DETAILS_KEY.into(), details.into())],
-        );
-        self.content.rotate_memtable();
-        self.index.rotate_memtable();
-        tip
+        let trees = self.get_head_trees();
+        trees.index.insert_rows(stored.list_rows());
+        for tree in trees.list_trees() {
+            tree.rows.rotate_memtable();
+        }
+        if let Some(balances) = &self.balances {
+            balances.seal_checkpoint(&stored.tip);
+        }
+        Checkpoint {
+            start_height: self.get_head().get_start_height(),
+            balances: self.balances.clone(),
+            stored,
+            trees,
+        }
     }
 
-    /// Makes the sealed checkpoint durable. The next one must not be sealed before this returns.
-    pub fn flush_checkpoint(&self) -> Result<()> {
-        for tree in [&self.content, &self.index] {
-            (tree.flush(&tree.get_flush_lock(), LATEST)).map_err(IndexerError::from_flush_error)?;
+    /// Ends the head at the durable `checkpoint`, which must be at the tip, and deletes the expired partitions.
+    pub fn start_partition(&self, checkpoint: &Checkpoint) -> Result<()> {
+        let (layout, tip) = (&self.layout, &checkpoint.stored.tip);
+        let height = tip.get_master_height();
+        (checkpoint.stored).write_boundary(&layout.get_boundary_path(height))?;
+        let directory = layout.replace_directory(Component::Partition(height))?;
+        let head = Partition {
+            start: Arc::new(checkpoint.stored.clone()),
+            state: PartitionState::Complete(Trees::open(layout, &directory)?),
+        };
+        let mut expired = Vec::new();
+        self.partitions.send_modify(|partitions| {
+            expired = [&partitions[..], &[head]].concat();
+            let ends = expired[1..].iter();
+            let count =
+                (ends.take_while(|next| tip.has_expired_blocks_up_to(&next.start.tip))).count();
+            *partitions = expired.split_off(count).into();
+        });
+        (expired.iter())
+            .try_for_each(|partition| layout.delete_partition(partition.get_start_height()))
+    }
+}
+
+/// The rotated memtables of the head and the balances.
+pub(crate) struct Checkpoint {
+    stored: StoredTip,
+    start_height: u64,
+    trees: Arc<Trees>,
+    balances: Option<Arc<BalanceTree>>,
+}
+
+impl Checkpoint {
+    fn visit_trees(&self, visit: fn(&Tree) -> Result<()>) -> Result<()> {
+        (self.trees.list_trees().into_iter())
+            .chain(self.balances.iter().map(|balances| &balances.tree))
+            .try_for_each(visit)
+            .map_err(|error| error.locate_damage(self.start_height))
+    }
+
+    /// Makes it durable. The next one must not be sealed before this returns.
+    pub fn flush_trees(&self) -> Result<()> {
+        self.visit_trees(Tree::flush_memtables)?;
+        if let Some(balances) = &self.balances {
+            balances.expire_rows(self.stored.tip.clone());
         }
         Ok(())
     }
 
-    /// Compacts both trees until they need no more, deleting what has expired in the durable `tip`.
-    pub fn compact_trees(&self, tip: Arc<Tip>) -> Result<()> {
-        let first_key = encode_master_key(tip.first_master_height);
-        self.expiry.set_tip(tip);
-        self.content.drop_range(..first_key)?;
-        for tree in [&self.content, &self.index] {
-            let count_tables =
-                || Vec::from_iter((0..).map_while(|level| tree.level_table_count(level)));
-            let mut table_counts = Vec::new();
-            while table_counts != count_tables() {
-                table_counts = count_tables();
-                tree.compact(Arc::new(Leveled::default()), LATEST)?;
-            }
-        }
-        Ok(())
-    }
-}
-
-fn decode_tip<T: borsh::BorshDeserialize>(bytes: &[u8]) -> Result<T> {
-    match bytes.strip_prefix(&FORMAT_VERSION.to_le_bytes()) {
-        Some(tip) => decode_row(tip),
-        None => Err(IndexerError::Damaged(format!(
-            "its format version is not {FORMAT_VERSION}"
-        ))),
-    }
-}
-
-/// The tip whose expired rows compaction deletes.
-struct Expiry(Mutex<Arc<Tip>>);
-
-impl Expiry {
-    fn get_tip(&self) -> Arc<Tip> {
-        self.0
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .clone()
+    pub fn compact_trees(&self) -> Result<()> {
+        self.visit_trees(Tree::compact_tables)
     }
 
-    fn set_tip(&self, tip: Arc<Tip>) {
-        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = tip;
-    }
-
-    /// Whether rows that `tip` retains may have been deleted.
-    fn has_passed(&self, tip: &Tip) -> bool {
-        let expired = self.get_tip();
-        let mut shards = expired.shards.values().zip(tip.shards.values());
-        shards.any(|(expired, shard)| expired.expired_height > shard.expired_height)
-    }
-}
-
-impl Factory for Expiry {
-    fn name(&self) -> &str {
-        "expiry"
-    }
-
-    fn make_filter(&self, _: &Context) -> Box<dyn CompactionFilter> {
-        Box::new(ExpiryFilter(self.get_tip()))
-    }
-}
-
-struct ExpiryFilter(Arc<Tip>);
-
-impl CompactionFilter for ExpiryFilter {
-    fn filter_item(&mut self, item: ItemAccessor<'_>, _: &Context) -> lsm_tree::Result<Verdict> {
-        let (tip, value) = (&self.0, item.value()?);
-        let is_expired = match item.key()[..] {
-            [REFERENCE_TAG, ..] => decode::<ReferenceRow<'_>>(&value)
-                .is_ok_and(|row| tip.get_time_ms().saturating_sub(row.time_ms) > tip.retention_ms),
-            _ => locate_index_row(item.key(), &value).is_some_and(|(shard, location)| {
-                (tip.shards.get(&shard)).is_some_and(|tip| location.height() <= tip.expired_height)
-            }),
-        };
-        Ok(if is_expired {
-            Verdict::Destroy
-        } else {
-            Verdict::Keep
-        })
+    /// Each of these slows every read.
+    pub fn count_uncompacted_flushes(&self) -> usize {
+        self.trees.index.rows.l0_run_count()
     }
 }
 

@@ -1,16 +1,18 @@
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
 use rubicon_ledger::Outcome;
 use rubicon_master::derive_validator_keys;
-use rubicon_types::{Address, Charge, EpochConfig, Genesis, Hash, SecretKey, ShardId, SourceBlock};
+use rubicon_types::{
+    Address, Charge, EpochConfig, Genesis, Hash, SecretKey, ShardId, SourceBlock, encode,
+};
 use rustix::io::Errno;
 
-use super::*;
+use super::{stored_tip::FORMAT_VERSION, *};
 use crate::{
     gaps::Gap,
     keys::{
-        AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
-        encode_content_key, encode_index_key, encode_payment_key,
+        AccountIndex, BALANCE_TAG, BlockPart, Location, TIP_KEY, encode_account_prefix,
+        encode_block_prefix, encode_content_key, encode_index_key, encode_payment_key,
     },
     rows::{
         BlockEntry, Emission, MessageBody, SlotRow, StoredMessage, StoredPayment, StoredTransfer,
@@ -157,37 +159,56 @@ fn keys_and_rows_match_their_golden_bytes() {
     assert!(found == include_str!("golden_v2.txt"), "found:\n{found}");
 }
 
+fn list_balance_rows(database: &Database) -> Vec<Row> {
+    let rows = database
+        .get_balance_tree()
+        .rows
+        .prefix([BALANCE_TAG], LATEST, None);
+    Vec::from_iter(rows.map(|row| lsm_tree::Guard::into_inner(row).unwrap()))
+}
+
 #[test]
-fn compaction_deletes_exactly_the_index_rows_of_expired_blocks() {
+fn compaction_deletes_exactly_the_balance_rows_of_expired_blocks() {
     let directory = tempfile::tempdir().unwrap();
     let database = open_database(directory.path()).unwrap();
-    database.insert_rows(
-        &database.index,
-        [create_index_rows(4), create_index_rows(5)].concat(),
+    let rows = [4, 5].map(|height| create_index_rows(height).pop().unwrap());
+    database.insert_balance_rows(rows.to_vec());
+    database.seal_checkpoint().flush_trees().unwrap();
+    (database
+        .get_balance_tree()
+        .rows
+        .major_compact(u64::MAX, LATEST))
+    .unwrap();
+    assert_eq!(list_balance_rows(&database), rows[1..]);
+}
+
+#[test]
+fn anchors_and_balance_rows_of_release_0_6_0_move_to_the_balance_tree() {
+    let directory = tempfile::tempdir().unwrap();
+    let trees = open_database(directory.path()).unwrap().get_head_trees();
+    let tip_row = (
+        TIP_KEY.into(),
+        encode(&(FORMAT_VERSION, create_tip())).into(),
     );
-    let tip = database.seal_checkpoint();
-    database.flush_checkpoint().unwrap();
-    database.compact_trees(tip).unwrap();
-    database.index.major_compact(u64::MAX, LATEST).unwrap();
-    let mut rows = database
-        .index
-        .iter(LATEST, None)
-        .map(|row| lsm_tree::Guard::into_inner(row).unwrap());
-    assert_eq!(rows.next().unwrap().0, TIP_KEY);
-    assert_eq!(rows.next_back().unwrap().0, TIP_DETAILS_KEY);
-    assert_eq!(rows.next_back().unwrap().0, REFERENCE_HEIGHT_KEY);
-    assert_eq!(Vec::from_iter(rows), create_index_rows(5));
+    (trees.index).insert_rows([create_index_rows(8), vec![tip_row]].concat());
+    trees.index.rows.flush_active_memtable(0).unwrap();
+    drop(trees);
+    std::fs::remove_dir_all(directory.path().join("balances.0")).unwrap();
+    for _ in 0..2 {
+        let database = open_database(directory.path()).unwrap();
+        assert_eq!(database.get_tip().shards[&SHARD].anchor.unwrap().height, 7);
+        assert_eq!(list_balance_rows(&database), create_index_rows(8)[5..]);
+        database.seal_checkpoint().flush_trees().unwrap();
+    }
 }
 
 #[test]
 fn flipped_bit_in_any_byte_of_a_manifest_is_damage() {
     let directory = tempfile::tempdir().unwrap();
     let database = open_database(directory.path()).unwrap();
-    for tree in [&database.index, &database.content] {
-        database.insert_rows(tree, create_index_rows(5));
-    }
-    database.seal_checkpoint();
-    database.flush_checkpoint().unwrap();
+    database.insert_index_rows(create_index_rows(5));
+    database.insert_content_rows(create_index_rows(5));
+    database.seal_checkpoint().flush_trees().unwrap();
     drop(database);
     for name in ["index/v1", "content/v1"] {
         let path = directory.path().join(name);

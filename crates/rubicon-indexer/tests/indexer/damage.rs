@@ -17,7 +17,7 @@ use crate::{
 
 type Damage = fn(Vec<u8>) -> Option<Vec<u8>>;
 
-const DAMAGES: [(&str, Damage); 5] = [
+pub const DAMAGES: [(&str, Damage); 5] = [
     ("deleted", |_| None),
     ("emptied", |_| Some(Vec::new())),
     ("halved", |bytes| Some(bytes[..bytes.len() / 2].to_vec())),
@@ -45,13 +45,13 @@ fn copy_files(source: &Path, target: &Path, damage: Damage) {
     }
 }
 
-fn copy_directory(source: &Path) -> TempDir {
+pub fn copy_directory(source: &Path) -> TempDir {
     let copy = tempdir().unwrap();
     copy_files(source, copy.path(), Some);
     copy
 }
 
-async fn index_chain(cluster: &Cluster, directory: &Path) {
+pub async fn index_chain(cluster: &Cluster, directory: &Path) {
     cluster
         .start_indexer(cluster.create_config(directory))
         .await

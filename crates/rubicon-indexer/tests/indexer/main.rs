@@ -8,6 +8,7 @@ mod damage;
 mod evidence;
 mod faults;
 mod migration;
+mod partitions;
 mod rebuild;
 mod restarts;
 mod statements;

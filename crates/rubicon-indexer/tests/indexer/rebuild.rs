@@ -127,8 +127,13 @@ async fn expired_history_is_deleted_and_reported_as_unavailable() {
         .await
         .stop()
         .await;
-    let content_directory = old.path().join("index/0/content");
-    let unexpired_bytes = count_bytes(&content_directory);
+    let count_content_bytes = || {
+        let files = list_files(old.path()).into_iter();
+        (files.filter(|file| file.iter().any(|name| name == "content")))
+            .map(|file| file.metadata().unwrap().len())
+            .sum::<u64>()
+    };
+    let unexpired_bytes = count_content_bytes();
     chain.time_ms += 2 * HOUR_MS;
     let retained = chain.submit_payment(0, create_transfers(&[(1, 5)]));
     chain.run_ticks(3);
@@ -138,7 +143,7 @@ async fn expired_history_is_deleted_and_reported_as_unavailable() {
         .await
         .stop()
         .await;
-    assert!(count_bytes(&content_directory) < unexpired_bytes / 10);
+    assert!(count_content_bytes() < unexpired_bytes / 10);
 
     chain.cluster.archive_and_prune().await;
     for directory in [old, new] {
