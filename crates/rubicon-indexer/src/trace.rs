@@ -59,7 +59,12 @@ impl Reader<'_> {
         );
         if debit.payment.action_kind() == ActionKind::Authorize {
             let index = AccountIndex::Counter(Counter::Hold(id));
-            self.add_related_entries::<SlotRow>(&mut trace, &debit.payment.sender(), index)?;
+            self.add_related_entries::<SlotRow>(
+                &mut trace,
+                &debit.payment.sender(),
+                index,
+                debit.block.id.master_height,
+            )?;
         }
         let query = StatusQuery {
             id,
@@ -100,7 +105,12 @@ impl Reader<'_> {
                 && recipients.insert(account)
             {
                 let id = Hash(parse_field("payment_id", &entry.payment_id)?);
-                self.add_related_entries::<()>(&mut trace, &account, AccountIndex::Refunds(&id))?;
+                self.add_related_entries::<()>(
+                    &mut trace,
+                    &account,
+                    AccountIndex::Refunds(&id),
+                    emission.master_height,
+                )?;
             }
             trace.entries.extend(entry.map(|(entry, _)| entry));
             let (block, executed) = self.read_message(self.get_shard(&account), location)?;
@@ -117,14 +127,18 @@ impl Reader<'_> {
         Ok(trace)
     }
 
-    /// Adds the entry of each row of `index`, whose values have the type `T`.
+    /// Adds the entry of each row of `index` from `min_master_height` on, whose values have the type `T`.
     fn add_related_entries<T: borsh::BorshDeserialize + 'static>(
         &mut self,
         trace: &mut PaymentTrace,
         account: &Address,
         index: AccountIndex<'_>,
+        min_master_height: u64,
     ) -> Result<()> {
-        let locations = self.tip.get_shard(self.get_shard(account))?.get_locations();
+        let shard = self.get_shard(account);
+        let locations = self
+            .search_blocks(shard, |block| block.master_height >= min_master_height)?
+            ..self.tip.get_shard(shard)?.get_locations().end;
         let prefix = self.encode_prefix(index, account);
         let rows = self.list_rows::<T>(&prefix, locations, Order::OldestFirst);
         for row in rows.take(MAX_RELATED_ENTRIES - trace.related_entries.len()) {
