@@ -93,6 +93,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Unarchived block repair](unarchived-block-repair.md) | Copying unarchived blocks to a new disk |
 | [Pruning space](pruning-space.md) | The disk space that pruning's copies need |
 | [The feed](feed.md) | Entries derived from verified exports, cursors that survive recoveries, and the relay |
+| [Read tokens](read-tokens.md) | Private statements, and the leaks through forged payments |
 | [Indexer cache](indexer-cache.md) | The indexer as a cache of the archive |
 | [Indexer storage](indexer-storage.md) | The first indexer's database; replaced by the indexer cache |
 | [Statement cursors](statement-cursors.md) | Cursors across recoveries |

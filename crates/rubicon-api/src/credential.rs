@@ -3,10 +3,12 @@
 //! The credential is the process's public key and its signature over the chain id and the server's
 //! URL, so one server cannot present it to another. It contains no time, so it survives clock steps.
 
-use std::sync::OnceLock;
+use std::{str::FromStr, sync::OnceLock};
 
 use rubicon_types::{Hash, PublicKey, SecretKey, Signature, decode, encode};
 use tonic::{Request, Status, metadata::AsciiMetadataValue, service::Interceptor};
+
+use crate::{ClientError, Code};
 
 /// The request header that carries a credential.
 pub const CREDENTIAL_HEADER: &str = "rubicon-credential";
@@ -33,24 +35,51 @@ pub fn verify_credential(chain_id: &Hash, api_url: &str, credential: &[u8]) -> O
         .then_some(key)
 }
 
-/// Adds this process's credential, if it has one, to each request to one server.
+/// The `authorization` header of a read token. `Debug` does not show it.
 #[derive(Clone, Debug)]
-pub struct CredentialInterceptor(Option<AsciiMetadataValue>);
+pub struct BearerToken(AsciiMetadataValue);
+
+impl FromStr for BearerToken {
+    type Err = ClientError;
+
+    fn from_str(token: &str) -> Result<Self, ClientError> {
+        let mut value: AsciiMetadataValue =
+            (format!("Bearer {}", token.trim()).parse()).map_err(|_| {
+                ClientError::new(
+                    Code::InvalidArgument,
+                    "the read token has a control character",
+                )
+            })?;
+        value.set_sensitive(true);
+        Ok(Self(value))
+    }
+}
+
+/// Adds this process's credential and a read token, where they exist, to each request to one server.
+#[derive(Clone, Debug)]
+pub struct CredentialInterceptor {
+    credential: Option<AsciiMetadataValue>,
+    token: Option<BearerToken>,
+}
 
 impl CredentialInterceptor {
     /// Creates the interceptor of one server.
-    pub fn new(api_url: &str) -> Self {
-        Self(PROCESS_KEY.get().map(|(chain_id, key)| {
+    pub fn new(api_url: &str, token: Option<BearerToken>) -> Self {
+        let credential = PROCESS_KEY.get().map(|(chain_id, key)| {
             let credential = create_credential(chain_id, api_url, key);
             credential.parse().expect("hexadecimal digits are ASCII")
-        }))
+        });
+        Self { credential, token }
     }
 }
 
 impl Interceptor for CredentialInterceptor {
     fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
-        if let Some(credential) = self.0.clone() {
+        if let Some(credential) = self.credential.clone() {
             request.metadata_mut().insert(CREDENTIAL_HEADER, credential);
+        }
+        if let Some(BearerToken(value)) = self.token.clone() {
+            request.metadata_mut().insert("authorization", value);
         }
         Ok(request)
     }

@@ -15,6 +15,7 @@ mod locator;
 mod methods;
 pub mod proto;
 mod proxy_errors;
+pub mod read_token;
 pub mod response_budget;
 mod restart_epoch;
 mod summary;

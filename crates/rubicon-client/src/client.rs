@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use rubicon_api::credential::BearerToken;
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, Hash, ShardId};
 use tokio::sync::{OnceCell, Semaphore};
@@ -91,7 +92,7 @@ impl Client {
     /// gateway's, unless [`pin_chain`](Self::pin_chain) checks it.
     pub async fn connect(url: &str) -> Result<Self, ClientError> {
         let gateway = Arc::new(Server::new(url)?);
-        Self::build(fetch_chain_info(&gateway).await?, Some(gateway))
+        Self::build(fetch_chain_info(&gateway).await?, Some(gateway), None)
     }
 
     /// Learns the deployment from the first of `urls` (gateways or collators) that answers with the
@@ -140,17 +141,30 @@ impl Client {
 
     /// Creates a direct client without contacting any server. The caller must trust the genesis in `chain_info`.
     pub fn from_chain_info(chain_info: ChainInfo) -> Result<Self, ClientError> {
-        Self::build(chain_info, None)
+        Self::build(chain_info, None, None)
     }
 
-    fn build(chain_info: ChainInfo, gateway: Option<Arc<Server>>) -> Result<Self, ClientError> {
+    /// Returns a new client of the same chain and servers, which sends the read `token` with each call.
+    /// It shares no state with this one, so apply a checkpoint afterwards.
+    pub fn with_token(&self, token: &str) -> Result<Self, ClientError> {
+        let token = Some(token.parse::<BearerToken>()?);
+        let create_server = |gateway: &Arc<Server>| Server::with_token(&gateway.url, token.clone());
+        let gateway = self.0.gateway.as_ref().map(create_server).transpose()?;
+        Self::build(self.0.chain_info.clone(), gateway.map(Arc::new), token)
+    }
+
+    fn build(
+        chain_info: ChainInfo,
+        gateway: Option<Arc<Server>>,
+        token: Option<BearerToken>,
+    ) -> Result<Self, ClientError> {
         let genesis = Genesis::from_json(chain_info.genesis_json.as_bytes())
             .map_err(ClientError::from_response)?;
         let (collators, indexers) = match &gateway {
             Some(gateway) => (Collators::default(), vec![gateway.clone()]),
             None => (
-                Collators::new(&chain_info, &genesis)?,
-                create_servers(&chain_info.indexer_urls)?,
+                Collators::new(&chain_info, &genesis, token.clone())?,
+                create_servers(&chain_info.indexer_urls, token.as_ref())?,
             ),
         };
         let genesis = Arc::new(genesis);
@@ -437,9 +451,12 @@ fn get_term(state: &MasterState, shard: ShardId) -> u64 {
     state.shards[shard.index()].term
 }
 
-fn create_servers(urls: &[String]) -> Result<Vec<Arc<Server>>, ClientError> {
+fn create_servers(
+    urls: &[String],
+    token: Option<&BearerToken>,
+) -> Result<Vec<Arc<Server>>, ClientError> {
     urls.iter()
-        .map(|url| Server::new(url).map(Arc::new))
+        .map(|url| Server::with_token(url, token.cloned()).map(Arc::new))
         .collect()
 }
 

@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, PoisonError, RwLock};
 
+use rubicon_api::credential::BearerToken;
 use rubicon_master::MasterState;
 use rubicon_types::{Genesis, PublicKey};
 
@@ -16,10 +17,15 @@ type KeyedServers = Vec<(PublicKey, Arc<Server>)>;
 pub(crate) struct Collators {
     described: KeyedServers,
     joined: RwLock<KeyedServers>,
+    token: Option<BearerToken>,
 }
 
 impl Collators {
-    pub fn new(chain_info: &ChainInfo, genesis: &Genesis) -> Result<Self, ClientError> {
+    pub fn new(
+        chain_info: &ChainInfo,
+        genesis: &Genesis,
+        token: Option<BearerToken>,
+    ) -> Result<Self, ClientError> {
         let mut keys = (chain_info.collator_keys.iter())
             .map(|key| rubicon_api::parse_field("collator_keys", key).map(PublicKey))
             .collect::<Result<Vec<_>, _>>()
@@ -36,13 +42,14 @@ impl Collators {
         }
         // A joined collator's URL can be any text that a quorum approved.
         let servers = (keys.into_iter().zip(&chain_info.collator_urls)).filter_map(|(key, url)| {
-            let server = Server::new(url)
+            let server = Server::with_token(url, token.clone())
                 .inspect_err(|error| tracing::warn!(%error, "a collator is unreachable"));
             Some((key, Arc::new(server.ok()?)))
         });
         Ok(Self {
             described: servers.collect(),
             joined: RwLock::default(),
+            token,
         })
     }
 
@@ -54,9 +61,11 @@ impl Collators {
                 let url = process.api_url.as_ref()?;
                 let known =
                     (joined.iter().chain(&self.described)).find(|(_, server)| server.url == *url);
-                let server = known
-                    .map(|(_, server)| server.clone())
-                    .or_else(|| Server::new(url).ok().map(Arc::new));
+                let server = known.map(|(_, server)| server.clone()).or_else(|| {
+                    Server::with_token(url, self.token.clone())
+                        .ok()
+                        .map(Arc::new)
+                });
                 Some((process.member_key, server?))
             })
             .collect();

@@ -14,7 +14,10 @@ use crate::{
     ClientError,
     proto::{MAX_RESPONSE_BYTES, rubicon_client::RubiconClient},
 };
-use rubicon_api::{credential::CredentialInterceptor, response_budget::MeteredChannel};
+use rubicon_api::{
+    credential::{BearerToken, CredentialInterceptor},
+    response_budget::MeteredChannel,
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Neither [`CONNECT_TIMEOUT`] nor the HTTP/2 keepalive covers the TLS handshake.
@@ -42,7 +45,12 @@ pub(crate) struct Server {
 }
 
 impl Server {
+    /// A server for calls that need no read token.
     pub fn new(url: &str) -> Result<Self, ClientError> {
+        Self::with_token(url, None)
+    }
+
+    pub fn with_token(url: &str, token: Option<BearerToken>) -> Result<Self, ClientError> {
         let describe = |reason: &dyn std::fmt::Display| {
             ClientError::new(
                 Code::InvalidArgument,
@@ -84,7 +92,7 @@ impl Server {
                 .keep_alive_timeout(KEEP_ALIVE_TIMEOUT)
                 .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
                 .max_frame_size(MAX_FRAME_BYTES),
-            credential: CredentialInterceptor::new(url),
+            credential: CredentialInterceptor::new(url, token),
             call_stub: OnceLock::new(),
             stream_stub: OnceLock::new(),
             subscription_stub: OnceLock::new(),

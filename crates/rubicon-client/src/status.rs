@@ -321,7 +321,10 @@ impl StatusQuery<'_> {
             }
         }
         // Only a deployment without indexers may read as one.
-        if failure.code != Code::ResourceExhausted {
+        if !matches!(
+            failure.code,
+            Code::ResourceExhausted | Code::Unauthenticated | Code::PermissionDenied
+        ) {
             failure.code = Code::Unavailable;
         }
         // A server that has not answered may have what the others have pruned.

@@ -98,7 +98,7 @@ pub fn create_deployment(
     let mut deployment = Deployment {
         directory: directory.to_owned(),
         genesis: create_genesis(spec, &nodes, committees),
-        topology: create_topology(hosts, &nodes),
+        topology: create_topology(spec, hosts, &nodes),
     };
     let config = &deployment.genesis.config;
     (config.validate())
@@ -314,7 +314,7 @@ fn create_genesis(spec: &ChainSpec, nodes: &[PlannedNode], committees: Vec<Vec<u
     }
 }
 
-fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
+fn create_topology(spec: &ChainSpec, hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
     let create_entry = |node: &PlannedNode| {
         let mut entry = NodeEntry {
             name: node.name.clone(),
@@ -330,7 +330,9 @@ fn create_topology(hosts: &HostList, nodes: &[PlannedNode]) -> Topology {
             .advertise(&hosts.hosts[node.host_index], &mut entry);
         entry
     };
-    Topology::new(nodes.iter().map(create_entry).collect())
+    let mut topology = Topology::new(nodes.iter().map(create_entry).collect());
+    topology.read_token_keys.clone_from(&spec.read_token_keys);
+    topology
 }
 
 /// Writes the snapshots that the `selected` processes need, and completes the genesis.

@@ -36,6 +36,8 @@ pub struct ChainSpec {
     /// If not empty, validator N and process N of each other role are in site N modulo their number.
     /// Otherwise each process is in its host's site.
     pub sites: Vec<String>,
+    /// See [`Topology::read_token_keys`](rubicon_types::Topology::read_token_keys).
+    pub read_token_keys: Vec<Address>,
     /// The number of gateways.
     pub gateway_count: u16,
     /// The number of indexers.
@@ -87,6 +89,7 @@ impl ChainSpec {
             committee_size: None,
             verifiers_per_validator: 1,
             sites: Vec::new(),
+            read_token_keys: Vec::new(),
             gateway_count: 1,
             indexer_count: 1,
             indexer_group_count: 1,

@@ -5,7 +5,7 @@ use rubicon_client::{
     ClientError,
     proto::{ExportBlocksRequest, ExportedBlock},
 };
-use rubicon_listener::Caller;
+use rubicon_listener::{Caller, ReadAccess};
 use tonic::Status;
 
 use crate::Gateway;
@@ -19,12 +19,13 @@ impl Gateway {
         &self,
         request: ExportBlocksRequest,
     ) -> Result<BoxStream<'static, Result<ExportedBlock, ClientError>>, Status> {
+        let access = ReadAccess::authorize_export(request.headers_only)?;
         let export_permit = self.0.limits.admit_export(&request)?;
         let byte_permit = Caller::current().reserve_bytes(UPSTREAM_WINDOW_BYTES as usize)?;
         let blocks = (self.0.client).export_blocks_with_window(request, UPSTREAM_WINDOW_BYTES);
         let blocks = (blocks.into_stream()).inspect(move |_| {
             let _permit = &byte_permit;
         });
-        Ok(export_permit.attach(blocks))
+        Ok(export_permit.attach(access.limit_stream(blocks)))
     }
 }

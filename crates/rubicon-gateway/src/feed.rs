@@ -5,7 +5,7 @@ use rubicon_client::{
     AccountSet, ClientError, Code, FeedRequest, MAX_FEED_ACCOUNTS,
     proto::{FeedPage, WatchFeedRequest},
 };
-use rubicon_listener::{Caller, Permit};
+use rubicon_listener::{Caller, Permit, ReadAccess};
 use rubicon_types::Address;
 use tonic::{Status, Streaming};
 
@@ -66,13 +66,15 @@ impl Gateway {
     pub(crate) fn open_feed(
         &self,
         request: FeedRequest,
+        access: ReadAccess,
     ) -> Result<BoxStream<'static, Result<FeedPage, ClientError>>, Status> {
+        access.check_feed(request.accounts.addresses())?;
         let feed_permit = self.0.limits.feeds.acquire_subscription()?;
         let set_bytes = size_of_val(request.accounts.addresses().unwrap_or_default());
         let byte_permit = Caller::current().reserve_bytes(set_bytes)?;
         let pages = (self.0.client.watch_feed(request).into_stream()).inspect(move |_| {
             let _permit = &byte_permit;
         });
-        Ok(feed_permit.attach(pages))
+        Ok(feed_permit.attach(access.limit_stream(pages)))
     }
 }

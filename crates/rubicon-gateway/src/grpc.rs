@@ -14,6 +14,7 @@ use rubicon_client::{
     },
 };
 use rubicon_ledger::SignedPayment;
+use rubicon_listener::ReadAccess;
 use rubicon_types::Address;
 use tonic::{Request, Response, Status, Streaming, codegen::BoxStream, service::Routes};
 
@@ -70,15 +71,17 @@ impl Rubicon for Gateway {
     async fn get_status(&self, request: Request<GetStatusRequest>) -> Reply<PaymentResult> {
         let request = request.into_inner();
         let locator = request.locator.unwrap_or_default();
-        Ok(Response::new(match request.include_evidence {
-            true => self.0.client.get_status_with_evidence(&locator).await?,
-            false => self.0.client.get_status(&locator).await?,
-        }))
+        let (mut result, _) = self.read_status(&locator).await?;
+        if !request.include_evidence {
+            result.evidence.clear();
+        }
+        Ok(Response::new(result))
     }
 
     async fn get_account(&self, request: Request<GetAccountRequest>) -> Reply<GetAccountResponse> {
         let request = request.into_inner();
         let address = Address(parse_field("address", &request.address)?);
+        ReadAccess::authorize_account(&address.0)?;
         let client = self.0.client.allow_stale(request.allow_stale);
         let mut account = client.get_account(&address).await?;
         if !request.include_proof {
@@ -132,7 +135,7 @@ impl Rubicon for Gateway {
 
     async fn get_receipt(&self, request: Request<GetReceiptRequest>) -> Reply<Receipt> {
         let locator = request.into_inner().locator.unwrap_or_default();
-        Ok(Response::new(self.0.client.get_receipt(&locator).await?))
+        Ok(Response::new(self.read_receipt(&locator).await?))
     }
 
     async fn get_chain_info(&self, _: Request<GetChainInfoRequest>) -> Reply<ChainInfo> {
@@ -197,13 +200,14 @@ impl Rubicon for Gateway {
     }
 
     async fn get_trace(&self, request: Request<GetTraceRequest>) -> Reply<PaymentTrace> {
-        Ok(Response::new(
-            self.0.client.get_trace(request.get_ref()).await?,
-        ))
+        let access = ReadAccess::authenticate_caller()?;
+        let trace = self.0.client.get_trace(request.get_ref()).await?;
+        access.filter_trace(trace).map(Response::new)
     }
 
     async fn get_statement(&self, request: Request<GetStatementRequest>) -> Reply<StatementPage> {
         let request = request.get_ref();
+        ReadAccess::authorize_account(&request.address)?;
         let page = (self
             .0
             .client
@@ -224,7 +228,9 @@ impl Rubicon for Gateway {
         &self,
         request: Request<Streaming<proto::WatchFeedRequest>>,
     ) -> Reply<BoxStream<proto::FeedPage>> {
-        let pages = self.open_feed(crate::feed::read_request(request.into_inner()).await?)?;
+        let access = ReadAccess::authenticate_caller()?;
+        let request = crate::feed::read_request(request.into_inner()).await?;
+        let pages = self.open_feed(request, access)?;
         Ok(Response::new(Box::pin(pages.err_into())))
     }
 
@@ -232,12 +238,15 @@ impl Rubicon for Gateway {
         &self,
         request: Request<WatchAccountRequest>,
     ) -> Reply<BoxStream<StatementPage>> {
+        let access = ReadAccess::authorize_account(&request.get_ref().address)?;
         let permit = self.0.limits.subscriptions.acquire_subscription()?;
         let pages = self
             .0
             .client
             .watch_account(request.into_inner())
             .into_stream();
-        Ok(Response::new(permit.attach(pages.err_into())))
+        Ok(Response::new(
+            permit.attach(access.limit_stream(pages).err_into()),
+        ))
     }
 }

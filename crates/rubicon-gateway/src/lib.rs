@@ -11,6 +11,7 @@ mod fork_file;
 mod grpc;
 mod http;
 mod limits;
+mod payment_access;
 mod router;
 mod submit_stream;
 mod unexecuted;

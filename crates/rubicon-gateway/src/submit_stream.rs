@@ -13,7 +13,7 @@ use rubicon_client::{
     PaymentSender, StreamOptions, Submission,
     proto::{PaymentResult, Reason, SubmitRequest, SubmitResponse},
 };
-use rubicon_listener::{Caller, UnansweredPayments};
+use rubicon_listener::{Caller, ReadAccess, UnansweredPayments};
 use rubicon_types::Hash;
 use tokio::sync::mpsc;
 use tonic::{Status, Streaming};
@@ -77,10 +77,12 @@ impl Gateway {
                 Some((Ok(receiver.recv_with_evidence().await?), receiver))
             }),
         );
-        Ok(
-            responses
-                .inspect_ok(move |response| unanswered.remove_payments(response.results.len())),
-        )
+        let filter_evidence = ReadAccess::create_evidence_filter();
+        Ok(responses.map_ok(move |mut response| {
+            unanswered.remove_payments(response.results.len());
+            response.evidence = filter_evidence(response.evidence);
+            response
+        }))
     }
 }
 

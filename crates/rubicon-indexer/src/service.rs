@@ -8,7 +8,7 @@ use rubicon_api::{
     proto::{self, IndexerState, PaymentStatus, payment_locator::Hint, rubicon_server::Rubicon},
 };
 use rubicon_ledger::SignedPayment;
-use rubicon_listener::Limit;
+use rubicon_listener::{Limit, ReadAccess};
 use rubicon_types::{Address, Hash, ShardId, encode};
 use tokio::{
     sync::{Mutex, Semaphore},
@@ -91,6 +91,31 @@ impl Indexer {
         let cursor_time_ms = self.wait_for_cursor(&request).await?;
         self.run_read(move |reader, now_ms| reader.read_statement(&request, now_ms, cursor_time_ms))
             .await
+    }
+
+    async fn read_trace(&self, request: proto::GetTraceRequest) -> Reply<proto::PaymentTrace> {
+        let proto::GetTraceRequest { id, pending } = request;
+        let id = Hash(parse_field("id", &id)?);
+        if !pending.is_empty() {
+            return self
+                .answer_call(|reader, _| reader.trace_messages(pending))
+                .await;
+        }
+        self.answer_call(move |reader, now_ms| match reader.trace_payment(id)? {
+            Some(trace) => Ok(trace),
+            None if reader.has_gaps(None)? => {
+                reader.tip.check_lag(now_ms)?;
+                let message =
+                    format!("payment {id} is not indexed, and part of the history is unavailable");
+                Err(IndexerError::new_request(Code::OutOfRange, message))
+            }
+            None => Err(describe_absence(
+                reader.tip,
+                now_ms,
+                &format!("payment {id}"),
+            )),
+        })
+        .await
     }
 
     async fn describe_archivers(&self) -> Vec<proto::ArchiverStatus> {
@@ -193,9 +218,15 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::GetStatusRequest>,
     ) -> Reply<proto::PaymentResult> {
-        self.answer_call(|reader, now_ms| {
-            let result =
-                reader.get_status(&parse_status_query(reader.tip, request.into_inner())?)?;
+        let (access, mut request) = (ReadAccess::authenticate_caller()?, request.into_inner());
+        let is_evidence_requested = request.include_evidence;
+        request.include_evidence |= !access.allows_all();
+        self.answer_call(move |reader, now_ms| {
+            let mut result = reader.get_status(&parse_status_query(reader.tip, request)?)?;
+            (access.check_evidence(&result.evidence)).map_err(ClientError::from)?;
+            if !is_evidence_requested {
+                result.evidence.clear();
+            }
             // Without a deciding block, a block above the tip may be that block.
             if matches!(
                 result.status(),
@@ -233,28 +264,9 @@ impl Rubicon for Indexer {
         request: Request<proto::GetTraceRequest>,
     ) -> Reply<proto::PaymentTrace> {
         self.check_restart_epoch(&request)?;
-        let proto::GetTraceRequest { id, pending } = request.into_inner();
-        let id = Hash(parse_field("id", &id)?);
-        if !pending.is_empty() {
-            return self
-                .answer_call(|reader, _| reader.trace_messages(pending))
-                .await;
-        }
-        self.answer_call(move |reader, now_ms| match reader.trace_payment(id)? {
-            Some(trace) => Ok(trace),
-            None if reader.has_gaps(None)? => {
-                reader.tip.check_lag(now_ms)?;
-                let message =
-                    format!("payment {id} is not indexed, and part of the history is unavailable");
-                Err(IndexerError::new_request(Code::OutOfRange, message))
-            }
-            None => Err(describe_absence(
-                reader.tip,
-                now_ms,
-                &format!("payment {id}"),
-            )),
-        })
-        .await
+        let access = ReadAccess::authenticate_caller()?;
+        let trace = self.read_trace(request.into_inner()).await?.into_inner();
+        access.filter_trace(trace).map(Response::new)
     }
 
     async fn get_statement(
@@ -262,6 +274,7 @@ impl Rubicon for Indexer {
         request: Request<proto::GetStatementRequest>,
     ) -> Reply<proto::StatementPage> {
         self.check_restart_epoch(&request)?;
+        ReadAccess::authorize_account(&request.get_ref().address)?;
         let _permit = self.0.limits.calls.acquire_permit()?;
         Ok(Response::new(self.read_page(request.into_inner()).await?))
     }
@@ -271,6 +284,7 @@ impl Rubicon for Indexer {
         request: Request<proto::WatchAccountRequest>,
     ) -> Reply<BoxStream<proto::StatementPage>> {
         self.check_restart_epoch(&request)?;
+        let access = ReadAccess::authorize_account(&request.get_ref().address)?;
         let proto::WatchAccountRequest {
             address,
             cursor,
@@ -292,7 +306,7 @@ impl Rubicon for Indexer {
         };
         let permit = self.0.limits.subscriptions.acquire_subscription()?;
         let pages = stream::try_unfold(watch, AccountWatch::read_next_page);
-        Ok(Response::new(permit.attach(pages)))
+        Ok(Response::new(permit.attach(access.limit_stream(pages))))
     }
 
     async fn get_indexer_status(
@@ -363,6 +377,7 @@ impl Rubicon for Indexer {
         &self,
         request: Request<proto::ExportBlocksRequest>,
     ) -> Reply<BoxStream<proto::ExportedBlock>> {
+        let access = ReadAccess::authorize_export(request.get_ref().headers_only)?;
         let (request, tip) = (request.into_inner(), self.get_database().get_tip());
         let shard = tip.parse_shard(request.shard)?;
         let end_height = if request.follow {
@@ -387,6 +402,6 @@ impl Rubicon for Indexer {
             drop(running);
             Ok(block.map(|block| (block, (indexer, export))))
         });
-        Ok(Response::new(permit.attach(blocks)))
+        Ok(Response::new(permit.attach(access.limit_stream(blocks))))
     }
 }

@@ -149,6 +149,11 @@ impl Port {
         self.is_draining.load(Relaxed)
     }
 
+    /// The peers, if their topology requires read tokens.
+    pub fn get_private_peers(&self) -> Option<&Peers> {
+        (self.peers.as_ref()).filter(|peers| !peers.topology.read_token_keys.is_empty())
+    }
+
     /// The key that signed `credential` for this port.
     pub fn verify_credential(&self, credential: &[u8]) -> Option<PublicKey> {
         let peers = self.peers.as_ref()?;

@@ -15,7 +15,10 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
-use crate::{Permit, PortConfig, acceptor::Port, shares::Priority, streams::get_stream_token};
+use crate::{
+    Permit, PortConfig, acceptor::Port, read_access::Authorization, shares::Priority,
+    streams::get_stream_token,
+};
 
 tokio::task_local! {
     static CURRENT: Caller;
@@ -117,20 +120,28 @@ pub struct Caller {
     pub(crate) node: Option<NodeId>,
     /// The client for which that process calls, if it is a gateway.
     pub(crate) forwarded_client: Option<ClientId>,
+    /// Set only on a port that requires read tokens.
+    pub(crate) authorization: Option<Arc<Authorization>>,
 }
 
 impl Caller {
     /// The caller of the request handler that is running. Response streams and spawned tasks are not
     /// part of a handler. Outside one, each call returns a new local caller with its own port.
     pub fn current() -> Self {
-        CURRENT.try_with(Self::clone).unwrap_or_else(|_| Self {
-            connection: Connection::new(
-                Port::new(PortConfig::default()),
-                Ipv4Addr::LOCALHOST.into(),
-            ),
+        CURRENT.try_with(Self::clone).unwrap_or_else(|_| {
+            let port = Port::new(PortConfig::default());
+            Self::new(Connection::new(port, Ipv4Addr::LOCALHOST.into()))
+        })
+    }
+
+    /// A caller without a credential or a token.
+    pub(crate) fn new(connection: Arc<Connection>) -> Self {
+        Self {
+            connection,
             node: None,
             forwarded_client: None,
-        })
+            authorization: None,
+        }
     }
 
     /// Runs `handler` with this caller as the current one.

@@ -16,6 +16,7 @@ use axum::{
     http::{HeaderMap, HeaderValue, Request, StatusCode, header},
     response::{IntoResponse, Response},
 };
+use constant_time_eq::constant_time_eq;
 use futures::{StreamExt, stream::FuturesUnordered};
 use hyper::{body::Incoming, service::service_fn};
 use hyper_util::{
@@ -43,6 +44,7 @@ use crate::{
     Caller, Permit,
     caller::Connection,
     large_answer::LargeAnswer,
+    read_access::Authorization,
     request_body::{BodyOutcome, Framing, RequestBody},
     response_body::ResponseBody,
     shares::Priority,
@@ -78,22 +80,21 @@ pub(crate) struct ConnectionService {
     credential: OnceLock<(HeaderValue, Option<PublicKey>)>,
     /// That signer, once the connection has used its reserved capacity.
     member_key: OnceLock<PublicKey>,
+    /// The last one on this connection, so that a repeated token costs one signature check.
+    authorization: Mutex<Option<Arc<Authorization>>>,
 }
 
 impl ConnectionService {
     /// Takes a part of the connection limit for `connection`, which may evict another.
     pub fn new(connection: Arc<Connection>, router: Router) -> Result<Arc<Self>, Status> {
-        let caller = Caller {
-            connection,
-            node: None,
-            forwarded_client: None,
-        };
+        let caller = Caller::new(connection);
         Ok(Arc::new(Self {
             permit: acquire_connection_permit(&caller)?.into(),
             connection: caller.connection,
             router,
             credential: OnceLock::new(),
             member_key: OnceLock::new(),
+            authorization: Mutex::default(),
         }))
     }
 
@@ -261,10 +262,26 @@ impl ConnectionService {
         }
     }
 
+    fn read_authorization(&self, headers: &HeaderMap) -> Option<Arc<Authorization>> {
+        self.connection.port.get_private_peers()?;
+        let (header, mut last) = (
+            headers.get(header::AUTHORIZATION)?,
+            self.authorization.lock(),
+        );
+        // Clients of a proxy share its connection, so the comparison must not leak the last one's token.
+        last.take_if(|last| !constant_time_eq(last.header.as_bytes(), header.as_bytes()));
+        Some(
+            last.get_or_insert_with(|| Authorization::new(header).into())
+                .clone(),
+        )
+    }
+
     fn authenticate_request(&self, headers: &HeaderMap) -> Caller {
+        let authorization = self.read_authorization(headers);
         let create_caller = |peer: Option<(NodeId, bool)>| Caller {
             connection: self.connection.clone(),
             node: peer.map(|(id, _)| id),
+            authorization: authorization.clone(),
             forwarded_client: (peer.filter(|(_, is_gateway)| *is_gateway))
                 .and_then(|_| headers.get(CLIENT_HEADER)?.to_str().ok()?.parse().ok()),
         };

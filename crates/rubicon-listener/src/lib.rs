@@ -5,6 +5,7 @@
 //! It refuses a gRPC method that [`rubicon_api::METHOD_LIMITS`] lacks. A handler bounds anything else that it
 //! keeps with a [`Limit`], with [`Caller::reserve_bytes`] or with [`UnansweredPayments`]. It passes every
 //! response stream through [`Permit::attach`] or [`produce_in_task`].
+//! It asks [`ReadAccess`] before it reads an account, a payment or a block.
 //!
 //! `docs/overload.md` states the limits, and who is refused or disconnected at one.
 
@@ -15,6 +16,7 @@ mod large_answer;
 mod limit;
 mod producer;
 mod proxies;
+mod read_access;
 mod request_body;
 mod response_body;
 mod shares;
@@ -28,5 +30,6 @@ pub use connection::{SMALL_REQUEST_BYTES, is_grpc_request};
 pub use limit::{Limit, Permit, report_refusal};
 pub use producer::produce_in_task;
 pub use proxies::TrustedProxies;
+pub use read_access::ReadAccess;
 pub use tls::{Certificate, TlsConfig, TlsError};
 pub use unanswered::UnansweredPayments;

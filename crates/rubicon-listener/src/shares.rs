@@ -275,13 +275,7 @@ mod tests {
     }
 
     fn begin_work(connection: &Arc<Connection>) -> WorkGuard {
-        let connection = connection.clone();
-        Caller {
-            connection,
-            node: None,
-            forwarded_client: None,
-        }
-        .begin_work()
+        Caller::new(connection.clone()).begin_work()
     }
 
     /// A full capacity of 4, of which each of 4 connections of host 1 holds one unit.

@@ -83,17 +83,6 @@ fn read_text(path: &Path) -> Result<String> {
     fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
 }
 
-/// Parses each line of the file at `path` that is not blank.
-fn parse_lines<T>(path: &Path, parse: impl Fn(&str) -> Result<T>) -> Result<Vec<T>> {
-    let text = read_text(path)?;
-    let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
-    (lines.filter(|(_, line)| !line.is_empty()))
-        .map(|(number, line)| {
-            parse(line).with_context(|| format!("line {number} of {}", path.display()))
-        })
-        .collect()
-}
-
 /// A name is part of a file name or of SQL statements.
 fn check_name(field: &str, name: &str) -> Result<()> {
     let is_allowed = |byte: u8| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_');
@@ -143,9 +132,9 @@ impl ReceiverTable {
             "expected either all_accounts = true, or accounts or accounts_file"
         );
         if let Some(path) = &self.accounts_file {
-            (self.accounts).extend(parse_lines(&directory.join(path), |line| {
-                Ok(line.parse::<Address>()?)
-            })?);
+            let path = directory.join(path);
+            let addresses = AccountSet::parse_lines(&read_text(&path)?);
+            (self.accounts).extend(addresses.with_context(|| format!("in {}", path.display()))?);
         }
         let sink = match (self.webhook, self.postgres) {
             (Some(table), None) => SinkConfig::Webhook(table.resolve(directory)?),
@@ -175,7 +164,9 @@ impl WebhookTable {
             url.scheme()
         );
         let path = directory.join(self.secret_file);
-        let secrets = parse_lines(&path, Secret::parse)?;
+        let secrets = (read_text(&path)?.split_whitespace().map(Secret::parse))
+            .collect::<Result<Vec<_>>>()
+            .with_context(|| format!("in {}", path.display()))?;
         ensure!(!secrets.is_empty(), "{} has no secret", path.display());
         Ok(WebhookConfig {
             url,
@@ -219,7 +210,7 @@ mod tests {
             (valid.replace("true", "false"), "either all_accounts"),
             (
                 valid.replace("all_accounts = true", "accounts_file = 'accounts'"),
-                "line 2 of",
+                "accounts: line 2:",
             ),
             (valid.replace(postgres, ""), "exactly one of"),
             (valid.replace(postgres, webhook), "has 3 bytes"),

@@ -155,3 +155,22 @@ impl Sink for PostgresSink {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use utoipa::PartialSchema;
+
+    use super::*;
+
+    #[test]
+    fn every_field_of_an_entry_has_a_column() {
+        let schema = serde_json::to_value(EntryJson::schema()).unwrap();
+        let fields = schema["properties"].as_object().unwrap().keys();
+        for field in fields.filter(|field| *field != "balance") {
+            for statement in [SCHEMA_SQL, INSERT_SQL, RETRACT_SQL] {
+                let mut words = statement.split([' ', ',', '\n']);
+                assert!(words.any(|word| word == field), "{field}: {statement}");
+            }
+        }
+    }
+}

@@ -27,6 +27,14 @@ pub struct ApiArguments {
     /// use; any chain for a loopback address]
     #[arg(long, value_name = "HEX", env = "RUBICON_CHAIN_ID")]
     pub chain_id: Option<Hash>,
+    /// The read token, for a deployment with private statements. Other users of this machine can see a flag
+    #[arg(
+        long,
+        value_name = "TOKEN",
+        env = "RUBICON_TOKEN",
+        hide_env_values = true
+    )]
+    token: Option<String>,
     #[command(flatten)]
     checkpoint: CheckpointArguments,
     #[command(flatten)]
@@ -94,7 +102,10 @@ impl ApiArguments {
     }
 
     async fn connect(&self, pin: &ChainPin<'_>) -> Result<Client> {
-        let client = Client::connect(&self.api).await?;
+        let mut client = Client::connect(&self.api).await?;
+        if let Some(token) = self.token.as_deref().filter(|token| !token.is_empty()) {
+            client = client.with_token(token)?;
+        }
         self.checkpoint.apply_checkpoint(client.verifier())?;
         if let Some(chain_id) = &self.chain_id {
             let client = client.pin_chain(chain_id)?;

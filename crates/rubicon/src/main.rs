@@ -53,7 +53,7 @@ enum Command {
     /// Confirm that a host's clock is right, after the chain was stopped for over an hour.
     ConfirmClock(commands::confirm_start::Arguments),
     /// Change a running chain's members, protocol version, fee or limits, with the approval of a quorum of validators.
-    Reconfigure(commands::reconfigure::Arguments),
+    Reconfigure(Box<commands::reconfigure::Arguments>),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(rubicon_recovery::RecoverCommand),
     /// Move a stopped chain of an earlier release to protocol version 5, keeping every final block.
@@ -97,6 +97,8 @@ enum Command {
     Statement(commands::statement::Arguments),
     /// Deliver the entries of many accounts as signed webhooks and as PostgreSQL rows.
     Relay(commands::relay::Arguments),
+    /// Sign a token for reading some accounts of a deployment with private statements.
+    Token(commands::token::Arguments),
     /// Print the proof of a payment's result.
     Receipt(commands::receipt::Arguments),
     /// Check a receipt or balance proof offline against the genesis.
@@ -154,7 +156,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Host(arguments) => commands::host::run(arguments),
         Command::ConfirmStart(arguments) => commands::confirm_start::confirm_start(arguments),
         Command::ConfirmClock(arguments) => commands::confirm_start::confirm_clock(arguments),
-        Command::Reconfigure(arguments) => commands::reconfigure::run(arguments),
+        Command::Reconfigure(arguments) => commands::reconfigure::run(*arguments),
         Command::Recover(command) => command.run(&rubicon_ledger::PaymentsApplication),
         Command::Upgrade(command) => command.run(&rubicon_ledger::PaymentsApplication),
         Command::Keygen(arguments) => commands::keygen::run(arguments),
@@ -176,6 +178,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Trace(arguments) => commands::trace::run(arguments),
         Command::Statement(arguments) => commands::statement::run(arguments),
         Command::Relay(arguments) => commands::relay::run(arguments),
+        Command::Token(arguments) => commands::token::run(arguments),
         Command::Receipt(arguments) => commands::receipt::run(arguments),
         Command::Verify(arguments) => commands::verify::run(arguments),
         Command::Checkpoint(arguments) => commands::checkpoint::run(arguments),

@@ -12,7 +12,7 @@ use rubicon_api::{
 };
 use rubicon_consensus::MasterChain;
 use rubicon_engine::{Application, Executor};
-use rubicon_listener::{Caller, Limit};
+use rubicon_listener::{Caller, Limit, ReadAccess};
 use rubicon_replica::ReadError;
 use rubicon_types::{Address, Genesis, Hash, Role, ShardId, Topology};
 use tokio::sync::{Semaphore, watch};
@@ -237,10 +237,13 @@ impl<A: Application> Rubicon for CollatorService<A> {
         request: Request<proto::GetStatusRequest>,
     ) -> Reply<proto::PaymentResult> {
         let _permit = self.reads.acquire_permit()?;
-        let request = request.into_inner();
-        let result = self
-            .locate_payment(request.locator, request.include_evidence)
-            .await?;
+        let (access, request) = (ReadAccess::authenticate_caller()?, request.into_inner());
+        let needs_evidence = request.include_evidence || !access.allows_all();
+        let mut result = self.locate_payment(request.locator, needs_evidence).await?;
+        access.check_evidence(&result.evidence)?;
+        if !request.include_evidence {
+            result.evidence.clear();
+        }
         Ok(Response::new(result))
     }
 
@@ -257,6 +260,7 @@ impl<A: Application> Rubicon for CollatorService<A> {
         &self,
         request: Request<proto::GetAccountRequest>,
     ) -> Reply<proto::GetAccountResponse> {
+        ReadAccess::authorize_account(&request.get_ref().address)?;
         self.read_account(request.into_inner())
             .await
             .map(Response::new)
@@ -266,6 +270,9 @@ impl<A: Application> Rubicon for CollatorService<A> {
         &self,
         request: Request<proto::GetAccountsRequest>,
     ) -> Reply<proto::GetAccountsResponse> {
+        for address in &request.get_ref().addresses {
+            ReadAccess::authorize_account(address)?;
+        }
         self.read_accounts(request.into_inner())
             .await
             .map(Response::new)
@@ -331,8 +338,9 @@ impl<A: Application> Rubicon for CollatorService<A> {
         &self,
         request: Request<proto::ExportBlocksRequest>,
     ) -> Reply<BoxStream<proto::ExportedBlock>> {
-        self.open_export_stream(request.into_inner())
-            .map(Response::new)
+        let access = ReadAccess::authorize_export(request.get_ref().headers_only)?;
+        let blocks = self.open_export_stream(request.into_inner())?;
+        Ok(Response::new(Box::pin(access.limit_stream(blocks))))
     }
 
     async fn get_master_block(

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use rubicon_api::proto::{self, Reason};
 use rubicon_engine::{Application, Executor};
-use rubicon_listener::{Caller, UnansweredPayments, produce_in_task};
+use rubicon_listener::{Caller, ReadAccess, UnansweredPayments, produce_in_task};
 use rubicon_types::encode;
 use tokio::sync::oneshot;
 use tonic::{Request, Status, Streaming, codegen::BoxStream};
@@ -54,8 +54,9 @@ impl<A: Application> CollatorService<A> {
                 (batch, state)
             }))
         });
+        let filter_evidence = ReadAccess::create_evidence_filter();
         Ok(produce_in_task(responses.and_then(move |batch| {
-            create_response(batch, prover.clone()).map(Ok)
+            create_response(batch, prover.clone(), filter_evidence.clone()).map(Ok)
         })))
     }
 
@@ -109,6 +110,7 @@ impl<A: Application> CollatorService<A> {
 async fn create_response<A: Application>(
     batch: ResultBatch,
     prover: Option<Admission<A>>,
+    filter_evidence: impl Fn(Bytes) -> Bytes,
 ) -> proto::SubmitResponse {
     let evidence = match prover {
         Some(prover) => encode(&prover.prove_results(batch.evidence_request).await).into(),
@@ -116,7 +118,7 @@ async fn create_response<A: Application>(
     };
     proto::SubmitResponse {
         results: batch.results,
-        evidence,
+        evidence: filter_evidence(evidence),
     }
 }
 

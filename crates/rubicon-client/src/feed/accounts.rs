@@ -26,6 +26,17 @@ impl AccountSet {
         Ok(Self(Some(Arc::new(addresses))))
     }
 
+    /// Parses one address per line. Blank lines are skipped.
+    pub fn parse_lines(text: &str) -> Result<Vec<Address>, ClientError> {
+        let lines = (1..).zip(text.trim_start_matches('\u{feff}').lines().map(str::trim));
+        let parse_line = |(number, line): (u64, &str)| {
+            (line.parse()).map_err(|error| {
+                ClientError::new(Code::InvalidArgument, format!("line {number}: {error}"))
+            })
+        };
+        (lines.filter(|(_, line)| !line.is_empty()).map(parse_line)).collect()
+    }
+
     /// Fails unless a set can have `account_count` accounts.
     pub fn check_count(account_count: usize) -> Result<(), ClientError> {
         if (1..=MAX_FEED_ACCOUNTS).contains(&account_count) {

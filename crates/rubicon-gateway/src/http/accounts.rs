@@ -2,6 +2,7 @@
 
 use axum::{Json, extract::State};
 use rubicon_client::{Proof, json::AccountJson};
+use rubicon_listener::ReadAccess;
 use rubicon_types::Address;
 
 use super::{ApiError, Path, Query};
@@ -26,6 +27,7 @@ pub(super) async fn get_account(
     Path(address): Path<Address>,
     Query(query): Query<StateQuery>,
 ) -> Result<Json<AccountJson>, ApiError> {
+    ReadAccess::authorize_account(&address.0)?;
     let client = gateway.0.client.allow_stale(query.allow_stale);
     let account = client.get_account(&address).await?;
     Ok(Json(AccountJson::new(address, &account)))
@@ -41,6 +43,7 @@ pub(super) async fn get_balance_proof(
     Path(address): Path<Address>,
     Query(query): Query<StateQuery>,
 ) -> Result<Json<Proof>, ApiError> {
+    ReadAccess::authorize_account(&address.0)?;
     let client = gateway.0.client.allow_stale(query.allow_stale);
     Ok(Json(client.prove_balance(&address).await?))
 }

@@ -3,7 +3,10 @@
 use axum::{
     Json,
     extract::rejection::{PathRejection, QueryRejection},
-    http::{HeaderValue, StatusCode, header::RETRY_AFTER},
+    http::{
+        HeaderValue, StatusCode,
+        header::{RETRY_AFTER, WWW_AUTHENTICATE},
+    },
     response::{IntoResponse, Response},
 };
 use rubicon_client::{ClientError, Code};
@@ -17,7 +20,7 @@ const RETRY_AFTER_MS: u32 = 1000;
 pub(crate) struct ApiError {
     #[serde(skip)]
     status: StatusCode,
-    /// `invalid_request`, `not_found`, `pruned`, `history_dropped`, `limit_reached`, `not_served` or `unavailable`.
+    /// `invalid_request`, `unauthenticated`, `forbidden`, `not_found`, `pruned`, `history_dropped`, `limit_reached`, `not_served` or `unavailable`.
     error: &'static str,
     /// The cause.
     message: String,
@@ -43,6 +46,8 @@ impl From<ClientError> for ApiError {
         let (status, name) = match error.code {
             _ if error.resume_point.is_some() => (StatusCode::GONE, "history_dropped"),
             Code::InvalidArgument => (StatusCode::BAD_REQUEST, "invalid_request"),
+            Code::Unauthenticated => (StatusCode::UNAUTHORIZED, "unauthenticated"),
+            Code::PermissionDenied => (StatusCode::FORBIDDEN, "forbidden"),
             Code::NotFound => (StatusCode::NOT_FOUND, "not_found"),
             Code::OutOfRange => (StatusCode::GONE, "pruned"),
             Code::ResourceExhausted => (StatusCode::TOO_MANY_REQUESTS, "limit_reached"),
@@ -91,6 +96,9 @@ pub(super) fn create_response(
     body: &impl Serialize,
 ) -> Response {
     let mut response = (status, Json(body)).into_response();
+    if status == StatusCode::UNAUTHORIZED {
+        (response.headers_mut()).insert(WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+    }
     if let Some(delay_ms) = retry_after_ms {
         let seconds = HeaderValue::from(delay_ms.div_ceil(1000));
         response.headers_mut().insert(RETRY_AFTER, seconds);

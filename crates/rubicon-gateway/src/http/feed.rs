@@ -4,12 +4,13 @@ use std::convert::Infallible;
 
 use axum::{
     body::{Body, Bytes},
-    extract::{State, rejection::BytesRejection},
+    extract::{FromRequest, Request, State},
     http::header::CONTENT_TYPE,
     response::IntoResponse,
 };
 use futures::{StreamExt, TryStreamExt, stream};
 use rubicon_client::{ClientError, Code, FeedRequest, MAX_FEED_ACCOUNTS, json::FeedPageJson};
+use rubicon_listener::ReadAccess;
 use rubicon_types::Address;
 use serde::Deserialize;
 use utoipa::ToSchema;
@@ -52,12 +53,14 @@ fn parse_request(body: &[u8]) -> Result<FeedRequest, ApiError> {
 ))]
 pub(super) async fn watch_feed(
     State(gateway): State<Gateway>,
-    body: Result<Bytes, BytesRejection>,
+    request: Request,
 ) -> Result<impl IntoResponse, ApiError> {
+    let access = ReadAccess::authenticate_caller()?;
+    let body = Bytes::from_request(request, &()).await;
     let body = body.map_err(|rejection| ApiError::from_invalid_request(rejection.body_text()))?;
     let request = (tokio::task::spawn_blocking(move || parse_request(&body)).await)
         .map_err(|error| ClientError::new(Code::Internal, error.to_string()))??;
-    let mut pages = gateway.open_feed(request)?;
+    let mut pages = gateway.open_feed(request, access)?;
     // A bad cursor can still set the status code.
     let first_page = pages.try_next().await?;
     let lines = (stream::iter(first_page.map(Ok)).chain(pages)).map(|page| {

@@ -14,7 +14,7 @@ use axum::{
     handler::Handler,
     http::{
         Method,
-        header::{CONTENT_TYPE, RETRY_AFTER},
+        header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
     },
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -102,7 +102,7 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
                 .any(|allowed| allowed == "*" || allowed == origin)
         }))
         .allow_methods([Method::GET, Method::POST])
-        .allow_headers([CONTENT_TYPE])
+        .allow_headers([AUTHORIZATION, CONTENT_TYPE])
         .expose_headers([
             RETRY_AFTER,
             statements::GAPS_HEADER,

@@ -7,14 +7,14 @@ use axum::{
     response::Response,
 };
 use bytes::Bytes;
-use rubicon_api::evidence::Evidence;
 use rubicon_client::{
     Proof,
     json::{PaymentJson, ResultJson, TraceJson},
     proto::{GetTraceRequest, PaymentLocator, PaymentResult, PaymentStatus, Reason, WaitLevel},
 };
 use rubicon_ledger::SignedPayment;
-use rubicon_types::{Address, Hash, decode};
+use rubicon_listener::ReadAccess;
+use rubicon_types::{Address, Hash};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -174,9 +174,7 @@ pub(super) async fn get_status(
         Some(payment) => PaymentLocator::from_payment(payment),
         None => PaymentLocator::from_id(&id, query.from.as_ref()),
     };
-    let result = client.get_status_with_evidence(&locator).await?;
-    let payment = submitted
-        .or_else(|| decode_payment(decode::<Evidence>(&result.evidence).ok()?.payment.into()));
+    let (result, payment) = gateway.read_status(&locator).await?;
     let refusal = gateway.0.unexecuted.lock_stripe(&id).get_refusal(&id);
     Ok(Json(StatusJson {
         last_refusal: (refusal.filter(|_| result.status() == PaymentStatus::Unknown))
@@ -212,7 +210,9 @@ pub(super) async fn get_trace(
         id: Bytes::copy_from_slice(&id.0),
         ..Default::default()
     };
-    Ok(Json((&gateway.0.client.get_trace(&request).await?).into()))
+    let access = ReadAccess::authenticate_caller()?;
+    let trace = gateway.0.client.get_trace(&request).await?;
+    Ok(Json((&access.filter_trace(trace)?).into()))
 }
 
 /// Returns a proof of a payment's result, for `rubicon verify`
@@ -225,11 +225,8 @@ pub(super) async fn get_receipt(
     Path(id): Path<Hash>,
     Query(query): Query<SenderQuery>,
 ) -> Result<Json<Proof>, ApiError> {
-    Ok(Json(
-        gateway
-            .0
-            .client
-            .prove_payment(&id, query.from.as_ref())
-            .await?,
-    ))
+    let locator = PaymentLocator::from_id(&id, query.from.as_ref());
+    let receipt = gateway.read_receipt(&locator).await?;
+    let proof = gateway.0.client.verifier().verify_receipt(&receipt);
+    Ok(Json(proof.map_err(rubicon_client::ClientError::from)?))
 }

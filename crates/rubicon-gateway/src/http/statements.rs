@@ -23,6 +23,7 @@ use rubicon_client::{
     proto::{GetStatementRequest, WatchAccountRequest},
     statement_text::{CSV_PAGE_LENGTH, describe_gaps, encode_pages},
 };
+use rubicon_listener::ReadAccess;
 use rubicon_types::Address;
 use serde::Deserialize;
 use utoipa::IntoParams;
@@ -77,6 +78,7 @@ pub(super) async fn get_statement(
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
 ) -> Result<Json<StatementJson>, ApiError> {
+    ReadAccess::authorize_account(&address.0)?;
     let request = create_request(&address, query)?;
     let client = &gateway.0.client;
     let page = (client.wait_for_statement(&request, request.to_time_ms())).await?;
@@ -93,6 +95,7 @@ pub(super) async fn get_statement_csv(
     Path(address): Path<Address>,
     Query(query): Query<StatementQuery>,
 ) -> Result<impl IntoResponse, ApiError> {
+    ReadAccess::authorize_account(&address.0)?;
     let client = gateway.0.client.allow_stale(query.allow_stale);
     let allow_gaps = query.allow_gaps;
     let mut request = create_request(&address, query)?;
@@ -174,6 +177,7 @@ pub(super) async fn watch_account(
     Query(query): Query<CursorQuery>,
     headers: HeaderMap,
 ) -> Result<impl IntoResponse, ApiError> {
+    let access = ReadAccess::authorize_account(&address.0)?;
     let last_event_id = headers.get("last-event-id").map(|value| value.as_bytes());
     let request = WatchAccountRequest {
         address: Bytes::copy_from_slice(&address.0),
@@ -182,15 +186,17 @@ pub(super) async fn watch_account(
     };
     let permit = gateway.0.limits.subscriptions.acquire_subscription()?;
     let pages = gateway.0.client.watch_account(request).into_stream();
-    let events = permit.attach(pages).map(|page| match page {
-        Ok(page) => {
-            let page = StatementJson::from(&page);
-            Event::default().id(&page.next_cursor).json_data(&page)
-        }
-        Err(error) => Event::default()
-            .event("error")
-            .json_data(ApiError::from(error)),
-    });
+    let events = permit
+        .attach(access.limit_stream(pages))
+        .map(|page| match page {
+            Ok(page) => {
+                let page = StatementJson::from(&page);
+                Event::default().id(&page.next_cursor).json_data(&page)
+            }
+            Err(error) => Event::default()
+                .event("error")
+                .json_data(ApiError::from(error)),
+        });
     Ok((
         [UNBUFFERED_HEADER],
         Sse::new(events).keep_alive(KeepAlive::default()),

@@ -18,7 +18,12 @@ CREATE TABLE "{table}" (
     master_height bigint NOT NULL,
     logical_time numeric NOT NULL,
     chain_time_ms bigint NOT NULL,
-    transfers jsonb
+    transfers jsonb,
+    hold_id text COLLATE "C",
+    held_amount numeric,
+    hold_expires_at_ms bigint,
+    grant_id text COLLATE "C",
+    refunded_payment_id text COLLATE "C"
 );
 CREATE INDEX ON "{table}" (account, position);
 

@@ -144,6 +144,9 @@ pub struct Topology {
     /// The processes of the file, indexed by [`NodeId`], with their roles in the genesis.
     /// Sites are indexed on construction, so extend it only through [`Self::add_node`].
     pub nodes: Vec<NodeEntry>,
+    /// If not empty, every API port serves reads of accounts only with a token that one of these keys has signed.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub read_token_keys: Vec<crate::Address>,
     /// If set, it replaces the collators and verifiers in `nodes`.
     #[serde(skip)]
     membership: Option<Membership>,
@@ -160,12 +163,15 @@ pub struct Topology {
 struct TopologyFile {
     format_version: u32,
     nodes: Vec<NodeEntry>,
+    #[serde(default)]
+    read_token_keys: Vec<crate::Address>,
 }
 
 impl From<TopologyFile> for Topology {
     fn from(file: TopologyFile) -> Self {
         Self {
             format_version: file.format_version,
+            read_token_keys: file.read_token_keys,
             ..Self::new(file.nodes)
         }
     }
@@ -180,6 +186,7 @@ impl Topology {
         let mut topology = Self {
             format_version: Self::FORMAT_VERSION,
             nodes: Vec::with_capacity(nodes.len()),
+            read_token_keys: Vec::new(),
             membership: None,
             placements: BTreeMap::new(),
             sites: SiteIndex::default(),
@@ -204,6 +211,7 @@ impl Topology {
         let mut topology = Self {
             membership: Some(membership.clone()),
             placements: placement::compute_placements(&self.nodes, &genesis.config, membership),
+            read_token_keys: self.read_token_keys.clone(),
             ..Self::new(self.nodes.clone())
         };
         for (node, placement) in topology.placements.range(NodeId::FIRST_JOINED..) {

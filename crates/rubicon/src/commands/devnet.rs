@@ -53,6 +53,9 @@ pub struct Arguments {
     /// Create the chain without an indexer.
     #[arg(long)]
     no_indexer: bool,
+    /// Create a chain that serves reads of accounts only with a token that this key has signed.
+    #[arg(long, value_name = "ADDRESS", conflicts_with = "demo")]
+    read_token_key: Option<rubicon_types::Address>,
     /// Make a few payments once the chain is ready.
     #[arg(long)]
     demo: bool,
@@ -138,7 +141,14 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
         ..LocalOptions::default()
     };
     if Deployment::exists(directory) {
-        check_resumed_chain(arguments, directory, &Deployment::open(directory)?.genesis)?;
+        let deployment = Deployment::open(directory)?;
+        check_resumed_chain(arguments, directory, &deployment.genesis)?;
+        ensure!(
+            (arguments.read_token_key)
+                .is_none_or(|key| deployment.topology.read_token_keys.contains(&key)),
+            "--read-token-key is not in read_token_keys of the topology.json in {}; add it there",
+            directory.display()
+        );
         return LocalCluster::resume(directory, options);
     }
     // A random seed gives each devnet its own chain id, so two on one machine reject each other.
@@ -147,6 +157,7 @@ fn open_cluster(arguments: &Arguments) -> Result<LocalCluster> {
     let mut spec = ChainSpec {
         name: "devnet".into(),
         indexer_count: u16::from(!arguments.no_indexer),
+        read_token_keys: Vec::from_iter(arguments.read_token_key),
         test_account_count: TEST_ACCOUNT_COUNT,
         opening_balances: (0..KEY_FILE_COUNT).map(fund_account).collect(),
         ..ChainSpec::for_test_chain(

@@ -47,6 +47,9 @@ pub struct Arguments {
     /// The processes over which each validator spreads its shards.
     #[arg(long, value_name = "N", default_value_t = 1)]
     verifiers_per_validator: u16,
+    /// Serve reads of accounts only with a token that this key has signed. It can repeat.
+    #[arg(long, value_name = "ADDRESS")]
+    read_token_key: Vec<rubicon_types::Address>,
     /// The number of gateways.
     #[arg(long, value_name = "N", default_value_t = 1)]
     gateways: u16,
@@ -193,6 +196,7 @@ fn create_spec(arguments: &Arguments) -> Result<ChainSpec> {
         None => describe_chain(arguments)?,
     };
     let mut spec = ChainSpec {
+        read_token_keys: arguments.read_token_key.clone(),
         gateway_count: arguments.gateways,
         indexer_count: arguments.indexers,
         indexer_group_count: arguments.indexer_shard_groups,

@@ -38,5 +38,6 @@ pub mod statement;
 pub mod status;
 pub mod submit;
 pub mod supply;
+pub mod token;
 pub mod trace;
 pub mod verify;

@@ -23,6 +23,7 @@ mod paused_readers;
 mod pay_once;
 mod payment_order;
 mod payment_records;
+mod private_reads;
 mod proxies;
 mod reconfigure;
 mod recovery;

@@ -5,12 +5,14 @@ import { createBlockPage, releaseBlock } from "./block_page.js";
 import { createElement, createLine, getElement } from "./elements.js";
 import { refreshOverview } from "./overview.js";
 import { createPaymentPage } from "./payment_page.js";
+import { fetchWithToken, hasToken, setToken } from "./requests.js";
 import { startSection } from "./sections.js";
 import { createShardPage } from "./shard_page.js";
 import { pollStatus } from "./status.js";
 import { createSupplyPage } from "./supply_page.js";
 
 const PAYMENT_ID_LENGTH = 64;
+const DOWNLOAD_LIFETIME_MS = 60000;
 
 /** @param {string} title @param {string} explanation @returns {Page} */
 const createErrorPage = (title, explanation) => ({
@@ -82,6 +84,28 @@ getElement("lookup").addEventListener("submit", (event) => {
   const query = input.value.replace(/\s/g, "").toLowerCase().replace(/^0x/, "");
   history.pushState(null, "", `#/${query.startsWith("rub1") ? "accounts" : "payments"}/${encodeURIComponent(query)}`);
   showPage();
+});
+getElement("token-form").hidden = !hasToken();
+getElement("token-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  setToken(/** @type {HTMLInputElement} */ (getElement("token")).value);
+  // A reload also discards what the previous token has read.
+  location.reload();
+});
+// A link cannot send the token.
+addEventListener("click", async (event) => {
+  const link = event.target;
+  if (!hasToken() || !(link instanceof HTMLAnchorElement) || !link.download) return;
+  event.preventDefault();
+  try {
+    const response = await fetchWithToken(link.href);
+    if (!response.ok) throw new Error((await response.json()).message);
+    const href = URL.createObjectURL(await response.blob());
+    Object.assign(document.createElement("a"), { href, download: link.download }).click();
+    setTimeout(() => URL.revokeObjectURL(href), DOWNLOAD_LIFETIME_MS);
+  } catch (error) {
+    alert(`The download has failed: ${error}`);
+  }
 });
 addEventListener("hashchange", () => {
   /** @type {HTMLFormElement} */ (getElement("lookup")).reset();

@@ -1,5 +1,7 @@
 // Requests to the gateway, and their errors.
 
+import { getElement } from "./elements.js";
+
 /** Above the gateway's own timeouts, so that its error arrives first. */
 const DEFAULT_TIMEOUT_MS = 40000;
 
@@ -11,6 +13,8 @@ const MESSAGES_BY_CODE = {
   not_served: "this deployment has no indexer for it",
   pruned: "it is older than the history that the servers keep",
   history_dropped: "a recovery has replaced this part of the chain",
+  unauthenticated: "it is private, so enter a valid read token above",
+  forbidden: "the read token does not cover it",
   invalid_request: "the URL has an invalid value",
 };
 
@@ -28,11 +32,26 @@ export const ignoreError = (code) => (/** @type {unknown} */ error) => {
   throw error;
 };
 
+/** The read token lasts as long as the tab. */
+const TOKEN_KEY = "rubicon-read-token";
+
+/** @param {string} token An empty one removes it. */
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token.replace(/[^!-~]/g, ""));
+export const hasToken = () => Boolean(sessionStorage.getItem(TOKEN_KEY));
+
+/** @param {string} path @param {AbortSignal} [signal] */
+export async function fetchWithToken(path, signal) {
+  const headers = hasToken() ? { authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` } : undefined;
+  const response = await fetch(path, { cache: "no-store", headers, signal });
+  if (response.status === 401) getElement("token-form").hidden = false;
+  return response;
+}
+
 /** Fetches a response of JSON Lines. @param {string} path @param {AbortSignal} signal @returns {Promise<any[]>} */
 export async function fetchLines(path, signal) {
   let response, values;
   try {
-    response = await fetch(path, { cache: "no-store", signal: AbortSignal.any([signal, AbortSignal.timeout(DEFAULT_TIMEOUT_MS)]) });
+    response = await fetchWithToken(path, AbortSignal.any([signal, AbortSignal.timeout(DEFAULT_TIMEOUT_MS)]));
     values = (await response.text()).split("\n").filter(Boolean).map((line) => JSON.parse(line));
   } catch {
     // Also a proxy's error page, or a body that was cut off.

@@ -113,12 +113,12 @@ impl Postgres {
 
     /// The rows of `table`, as entries in JSON.
     pub fn read_entries(&self, table: &str) -> Vec<Value> {
-        let amounts = ["amount", "fee", "emitted_amount", "change"];
+        let amounts = ["amount", "fee", "emitted_amount", "change", "held_amount"];
         let amounts = amounts
             .map(|name| format!("'{name}', {name}::text"))
             .join(", ");
         let query = format!(
-            "SELECT jsonb_strip_nulls(to_jsonb(r) - 'position') || jsonb_build_object({amounts}) \
+            "SELECT jsonb_strip_nulls(to_jsonb(r) - 'position' || jsonb_build_object({amounts})) \
              FROM {table} r ORDER BY position"
         );
         let rows = self.run_query(&query).unwrap_or_default();

@@ -145,6 +145,14 @@ fn receivers_get_every_entry_while_each_process_is_killed() {
     postgres.start();
     chain.start_all();
     wait_for_entries(&shop, pay_batch());
+    let authorize = format!(
+        "authorize --from accounts/{}.key --to {} --amount 9 --duration-s 60 --json",
+        payer.index, payee.address
+    );
+    assert_eq!(
+        parse_json(&chain.run_client(&authorize))["status"],
+        "settled"
+    );
 
     let expected = list_entries(&check_feed(url, [payees[0].as_str()]));
     assert!(shop.lock_store().entries == read_statement(url, &payees[0]));
