@@ -3,10 +3,12 @@
 #![no_main]
 
 use rubicon_archive::protocol::{
-    ArchiveProgress, ArchiverReport, HistoryRequest, HistoryResponse, MasterBlocks, SnapshotChunk,
+    ArchiveProgress, ArchiverReport, HistoryRequest, HistoryResponse, MasterBlocks,
 };
 use rubicon_fuzz::decode_canonical;
-use rubicon_replica::protocol::{BlockResponse, CompactSlice, Probe, Proposal, Request, Response};
+use rubicon_replica::protocol::{
+    BlockResponse, ChunkPiece, CompactSlice, Probe, Proposal, Request, Response, SnapshotOffer,
+};
 
 fn check_input(bytes: &[u8]) {
     assert!(rubicon_consensus::fuzzing::reencode_messages(bytes).all(|encoding| encoding == bytes));
@@ -15,7 +17,8 @@ fn check_input(bytes: &[u8]) {
     decode_canonical::<Request>(bytes);
     decode_canonical::<Response<BlockResponse>>(bytes);
     decode_canonical::<Response<Vec<Option<CompactSlice>>>>(bytes);
-    decode_canonical::<Response<SnapshotChunk>>(bytes);
+    decode_canonical::<Response<SnapshotOffer>>(bytes);
+    decode_canonical::<Response<ChunkPiece>>(bytes);
     decode_canonical::<HistoryRequest>(bytes);
     decode_canonical::<HistoryResponse<MasterBlocks>>(bytes);
     decode_canonical::<ArchiveProgress>(bytes);

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use rubicon_engine::Application;
+use rubicon_fetch::snapshot::SnapshotRequest;
 use rubicon_master::FinalMasterBlock;
 use rubicon_network::MAX_MESSAGE_BYTES;
-use rubicon_types::{Address, Hash, ShardId};
+use rubicon_types::{Hash, ShardId};
 
 pub use crate::progress::{ArchiveProgress, ShardProgress};
 
@@ -44,14 +44,12 @@ pub enum HistoryRequest {
         /// The hash of the header.
         hash: Hash,
     },
-    /// Part of a snapshot: [`SnapshotChunk`].
+    /// Part of a shard's state.
     Snapshot {
         /// The shard.
         shard: ShardId,
-        /// The snapshot of an earlier chunk, or `None` to start a download.
-        height: Option<u64>,
-        /// The offset of the chunk.
-        offset: u64,
+        /// The part, which determines the type of the response.
+        request: SnapshotRequest,
     },
     /// Part of a block for which [`Self::Block`] got [`Answer::Oversized`]: `Vec<u8>`. The last
     /// chunk is the one that is shorter than [`BLOCK_CHUNK_BYTES`].
@@ -108,28 +106,4 @@ pub enum Answer<T> {
     },
     /// It has the block, which does not fit one message.
     Oversized,
-}
-
-/// Part of `master_height:u64` followed by a shard's state snapshot.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotChunk {
-    /// The height of the snapshot.
-    pub height: u64,
-    /// The size of the whole snapshot.
-    pub total_bytes: u64,
-    /// The bytes at the requested offset.
-    pub bytes: Vec<u8>,
-}
-
-impl SnapshotChunk {
-    /// The size of every chunk but the last.
-    pub const FULL_BYTES: usize = 2 << 20;
-}
-
-/// An upper bound on the size of a snapshot, which bounds what a peer can make a process download.
-pub fn compute_max_snapshot_bytes<A: Application>(account_count: u64) -> u64 {
-    // The factor leaves room for accounts that were created after `account_count` was read.
-    let bytes_per_account = 2 * (size_of::<Address>() as u64 + A::MAX_ACCOUNT_BYTES);
-    const MAX_OVERHEAD_BYTES: u64 = 16 << 20;
-    account_count * bytes_per_account + MAX_OVERHEAD_BYTES
 }

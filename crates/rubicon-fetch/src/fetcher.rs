@@ -87,6 +87,13 @@ pub struct Reservation<'a> {
     queued_bytes: u64,
 }
 
+impl Reservation<'_> {
+    /// Returns the argument of [`Fetcher::record_timeout`].
+    pub(crate) fn start_transfer(&self) -> TransferStart {
+        (self.fetcher.link.lock()).start_transfer(self.fetcher.runtime.monotonic_ms())
+    }
+}
+
 impl Drop for Reservation<'_> {
     fn drop(&mut self) {
         self.fetcher.link.lock().release_bytes(self.byte_count);
@@ -94,15 +101,43 @@ impl Drop for Reservation<'_> {
     }
 }
 
+/// The right to run a download of many requests. Dropping it ends the download.
+pub(crate) struct Admission<'a> {
+    fetcher: &'a Fetcher,
+    remaining_bytes: Mutex<u64>,
+}
+
+impl Admission<'_> {
+    pub fn record_progress(&self, byte_count: u64) {
+        let mut remaining_bytes = self.remaining_bytes.lock();
+        let byte_count = byte_count.min(*remaining_bytes);
+        *remaining_bytes -= byte_count;
+        self.fetcher
+            .link
+            .lock()
+            .record_download_progress(byte_count);
+        self.fetcher.download_progressed.notify_one();
+    }
+}
+
+impl Drop for Admission<'_> {
+    fn drop(&mut self) {
+        self.record_progress(u64::MAX);
+    }
+}
+
 /// The fetches of one process, which share their measurements and one download window.
 pub struct Fetcher {
-    runtime: Runtime,
+    pub(crate) runtime: Runtime,
     network: Network,
     peers: Mutex<PeerTable>,
     link: Mutex<LinkEstimate>,
     /// Makes reservations wait in FIFO order, so that small ones cannot starve a large one.
     reservation_queue: tokio::sync::Mutex<()>,
     window_changed: Notify,
+    /// The same for downloads.
+    admission_queue: tokio::sync::Mutex<()>,
+    download_progressed: Notify,
 }
 
 impl Fetcher {
@@ -115,6 +150,8 @@ impl Fetcher {
             link: Mutex::default(),
             reservation_queue: tokio::sync::Mutex::default(),
             window_changed: Notify::new(),
+            admission_queue: tokio::sync::Mutex::default(),
+            download_progressed: Notify::new(),
         }
     }
 
@@ -166,16 +203,21 @@ impl Fetcher {
         (self.peers.lock()).choose_provider(self.runtime.monotonic_ms(), providers)
     }
 
-    /// The time after which a live request to `peer` is overdue.
-    pub fn get_hedge_delay(&self, peer: NodeId) -> Duration {
-        let (class, now_ms) = (RequestClass::Live, self.runtime.monotonic_ms());
+    /// The time after which a request to `peer` is overdue.
+    pub fn get_hedge_delay(&self, peer: NodeId, demand: Demand<'_>) -> Duration {
+        let (class, now_ms) = (demand.get_class(), self.runtime.monotonic_ms());
         let provider = self.describe_peer(&self.network.get_topology(), peer, class);
-        Duration::from_millis((self.peers.lock()).compute_hedge_delay_ms(now_ms, provider, class))
+        let delay_ms = (self.peers.lock()).compute_hedge_delay_ms(now_ms, provider, class);
+        Duration::from_millis(delay_ms + demand.get_transfer_allowance_ms())
     }
 
     /// The bulk bytes that may be in flight.
     pub fn get_window_bytes(&self) -> u64 {
         self.link.lock().get_window_bytes()
+    }
+
+    pub(crate) fn get_max_piece_bytes(&self) -> u64 {
+        self.link.lock().get_max_piece_bytes()
     }
 
     /// Waits until the window has room for a response of `byte_count`.
@@ -191,6 +233,25 @@ impl Fetcher {
             }
             self.window_changed.notified().await;
         }
+    }
+
+    /// Waits until the running downloads no longer keep the window full. Concurrent ones would each
+    /// take longer, and hold their memory here and at their providers meanwhile.
+    pub(crate) async fn admit_download(&self, byte_count: u64) -> Admission<'_> {
+        let _queue_head = self.admission_queue.lock().await;
+        while !self.link.lock().try_admit_download(byte_count) {
+            self.download_progressed.notified().await;
+        }
+        Admission {
+            fetcher: self,
+            remaining_bytes: Mutex::new(byte_count),
+        }
+    }
+
+    /// Records that the caller has stopped waiting for a bulk response of `peer`.
+    pub(crate) fn record_timeout(&self, peer: NodeId, start: TransferStart) {
+        let provider = self.describe_peer(&self.network.get_topology(), peer, RequestClass::Bulk);
+        self.record_transfer(provider, start, 0);
     }
 
     /// Sends one request, and measures the peer's latency or the link's rate.

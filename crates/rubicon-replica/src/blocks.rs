@@ -12,13 +12,13 @@ use rubicon_types::{Hash, NodeId, ShardId};
 use crate::{
     batch::{Batch, BatchCodec},
     block_cache::{BlockCache, FinalBlock},
+    captures::Captures,
     context::ShardContext,
     engines::EngineSelector,
     prepared_block::PreparedBlock,
     process::Process,
     protocol::ProvenSlice,
     shard_log::ShardLog,
-    snapshot_transfer::SnapshotTransfer,
 };
 
 /// How long to look for an old master block or an old block's slices.
@@ -63,7 +63,7 @@ pub(crate) struct BlockStore<A: Application> {
     pub cache: BlockCache<A>,
     pub log: ShardLog,
     pub codec: BatchCodec,
-    pub transfer: SnapshotTransfer,
+    pub captures: tokio::sync::Mutex<Captures<A::Executor>>,
 }
 
 impl<A: Application> std::ops::Deref for BlockStore<A> {
@@ -87,7 +87,7 @@ impl<A: Application> BlockStore<A> {
             cache: BlockCache::new(process.is_verifier()),
             log: ShardLog::new(process.store.clone(), id, records),
             codec: BatchCodec::new(process.chain_id, directory),
-            transfer: SnapshotTransfer::default(),
+            captures: Default::default(),
             context: ShardContext::new(process, id),
         }
     }

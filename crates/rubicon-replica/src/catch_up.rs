@@ -46,17 +46,6 @@ impl EncodedBlock {
     }
 }
 
-/// Fetches the final block at `height` from one of `providers`, and logs it.
-pub(crate) async fn download_final_block(
-    shard: &BlockStore<impl Application>,
-    providers: Vec<NodeId>,
-    height: u64,
-) -> Option<FinalBlockId> {
-    let fetch = |peer| fetch_single_block(shard, peer, height);
-    let block = (shard.process.peers).fetch(providers, Demand::Stored, fetch);
-    Some(block.await.ok()?.store(shard).await)
-}
-
 /// Logs the first of the final blocks at `heights`, as many as the download window allows. They
 /// became final in `master_heights`. Returns `None` if only silent providers can still have the first.
 pub(crate) async fn download_final_blocks(
@@ -176,26 +165,6 @@ async fn fetch_blocks(
         process.peers.suspect_peer(peer);
     }
     ((!blocks.is_empty()).then_some(blocks)).ok_or(error.unwrap_or(FetchError::Failed))
-}
-
-async fn fetch_single_block(
-    shard: &BlockStore<impl Application>,
-    peer: NodeId,
-    height: u64,
-) -> Result<EncodedBlock, FetchError> {
-    let request = Request::Block {
-        shard: shard.id,
-        height,
-    };
-    let block = BlockWithBatches {
-        block: shard
-            .process
-            .peers
-            .request_from(peer, &request, Demand::Stored)
-            .await?,
-        batches: Vec::new(),
-    };
-    (complete_block(shard, peer, height, block).await).ok_or(FetchError::Failed)
 }
 
 /// Verifies what `peer` sent as the final block at `height`, and adds the batches that it left out.

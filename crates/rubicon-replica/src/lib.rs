@@ -11,7 +11,7 @@
 //!
 //! `master_blocks` verifies and repairs the master blocks that any shard may still read. `recent_blocks`
 //! keeps the blocks whose results a collator must prove.
-//! `router` feeds the drivers from the network, and `server` answers peers' requests. `archival`
+//! `router` feeds the drivers from the network, and `server` and `snapshot_server` answer peers' requests. `archival`
 //! serves archivers and indexers, and keeps what is not archived yet. Requests for old data wait in `service`.
 //!
 //! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
@@ -26,6 +26,7 @@ mod block_cache;
 mod block_download;
 mod blocks;
 mod capacity;
+mod captures;
 mod catch_up;
 mod chain;
 mod committee_probe;
@@ -64,7 +65,7 @@ mod shard_log;
 mod signatures;
 mod slices;
 mod snapshot;
-mod snapshot_transfer;
+mod snapshot_server;
 mod state_sync;
 mod uplink;
 

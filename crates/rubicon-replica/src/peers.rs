@@ -1,13 +1,12 @@
 //! The holders of each shard, and typed requests to them.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
 use rubicon_fetch::{Demand, FetchError, Fetcher};
-use rubicon_network::{Channel, Network, RequestError};
+use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{NodeId, ShardId, ShardSet, Topology, decode, encode};
 
@@ -98,96 +97,6 @@ impl Peers {
                 return Err(FetchError::Failed);
             }
             self.runtime.sleep(delay).await;
-        }
-    }
-}
-
-const MAX_HEDGED_REQUESTS: usize = 3;
-
-/// For snapshots, whose size the fetcher does not know.
-impl Peers {
-    /// Like [`Self::request_from`], with another `timeout`.
-    pub async fn request_within<T: BorshDeserialize>(
-        &self,
-        peer: NodeId,
-        request: &Request,
-        timeout: Duration,
-    ) -> Result<T, FetchError> {
-        let request = Bytes::from(encode(request));
-        let deadline_us = self.runtime.monotonic_us() + timeout.as_micros() as u64;
-        loop {
-            let response = (self.network)
-                .request(peer, Channel::ShardData, request.clone(), timeout)
-                .await;
-            let delay = match response.map(|bytes| decode(&bytes)) {
-                Ok(Ok(Response::Found(value))) => return Ok(value),
-                Ok(Ok(Response::Absent)) => return Err(FetchError::Absent),
-                Ok(Ok(Response::Busy { retry_after_ms })) => {
-                    RETRY_DELAY.max(Duration::from_millis(retry_after_ms.into()))
-                }
-                Err(RequestError::Timeout) => break,
-                _ => return Err(FetchError::Failed),
-            };
-            if self.runtime.monotonic_us() + delay.as_micros() as u64 >= deadline_us {
-                break;
-            }
-            self.runtime.sleep(delay).await;
-        }
-        self.demote_peer(peer);
-        Err(FetchError::Failed)
-    }
-
-    /// Like [`Fetcher::fetch_and_validate`], for all of `peers` in their order. The next one starts without
-    /// `hedge_delay` after a peer for which `is_awaited` is false. A hedge for a peer of the local
-    /// site goes to another site, because the peers of one site often wait for the same data.
-    pub async fn fetch_in_order<R, T, F, D>(
-        &self,
-        mut peers: impl Iterator<Item = NodeId>,
-        hedge_delay: Duration,
-        is_awaited: impl Fn(&NodeId) -> bool,
-        fetch: impl Fn(NodeId) -> F,
-        decode: impl Fn(R) -> D,
-    ) -> Option<T>
-    where
-        F: Future<Output = Option<R>>,
-        D: Future<Output = Option<T>>,
-    {
-        let mut in_flight = FuturesUnordered::new();
-        let (mut newest_peer, mut next_peers) = (None, VecDeque::new());
-        let has_sites = self.network.get_topology().get_site_names().len() > 1;
-        loop {
-            while in_flight.len() < MAX_HEDGED_REQUESTS
-                && let Some(peer) = next_peers.pop_front().or_else(|| peers.next())
-            {
-                in_flight.push(fetch(peer));
-                newest_peer = Some(peer);
-                if is_awaited(&peer) {
-                    break;
-                }
-            }
-            match self.runtime.timeout(hedge_delay, in_flight.next()).await {
-                Some(None) => return None,
-                Some(Some(Some(response))) => {
-                    if let Some(value) = decode(response).await {
-                        return Some(value);
-                    }
-                }
-                Some(Some(None)) => {}
-                None => {
-                    let Some(peer) = newest_peer.take() else {
-                        continue;
-                    };
-                    self.suspect_peer(peer);
-                    if has_sites && !self.is_remote(peer) {
-                        next_peers.extend(peers.by_ref());
-                        let is_preferred =
-                            |peer: &NodeId| self.is_remote(*peer) && is_awaited(peer);
-                        if let Some(index) = next_peers.iter().position(is_preferred) {
-                            next_peers.make_contiguous()[..=index].rotate_right(1);
-                        }
-                    }
-                }
-            }
         }
     }
 }

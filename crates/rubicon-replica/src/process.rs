@@ -6,14 +6,12 @@ use parking_lot::Mutex;
 use rubicon_master::{Committees, VoteSigner};
 use rubicon_shard::Now;
 use rubicon_types::{Epoch, Hash, Placement};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::{
     backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers,
     service::ServiceQueue, uplink::Uplink,
 };
-
-pub(crate) const MAX_CONCURRENT_DOWNLOADS: usize = 8;
 
 /// Signs and verifies in one epoch.
 pub(crate) struct EpochKeys {
@@ -55,8 +53,6 @@ pub(crate) struct Process {
     pub master_coverage: Mutex<MasterCoverage>,
     pub backlog: Backlog,
     pub service: ServiceQueue,
-    /// Limits the snapshots that are downloaded at once.
-    pub download_permits: Semaphore,
     /// The highest master block that a catch-up has requested in advance. It is locked during that request.
     pub prefetched_master_height: tokio::sync::Mutex<u64>,
     pub slice_faults: SliceFaults,
@@ -80,7 +76,6 @@ impl Process {
             chain_id: config.genesis.compute_chain_id(),
             peers,
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
-            download_permits: Semaphore::new(MAX_CONCURRENT_DOWNLOADS),
             prefetched_master_height: Default::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use rubicon_archive::ArchivedMasterBlock;
-pub use rubicon_archive::protocol::SnapshotChunk;
 use rubicon_engine::{Application, Block};
+pub use rubicon_fetch::snapshot::{ChunkPiece, SnapshotOffer, SnapshotRequest};
 use rubicon_master::{OwnerFault, Vote};
 pub use rubicon_shard::{MAX_BLOCK_BATCHES, Probe, Proposal, QueueAnnouncement};
 use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof, encode};
@@ -58,14 +58,12 @@ pub enum Request {
         /// The shard and height of each source block.
         sources: Vec<(ShardId, u64)>,
     },
-    /// Part of a snapshot: [`SnapshotChunk`].
+    /// Part of a shard's state.
     Snapshot {
         /// The shard.
         shard: ShardId,
-        /// The snapshot of an earlier chunk, or `None` to start a download.
-        height: Option<u64>,
-        /// The offset of the chunk.
-        offset: u64,
+        /// The part, which determines the type of the response.
+        request: SnapshotRequest,
     },
     /// Final master blocks, from a replica or an archiver: `Vec<FinalMasterBlock>`, for a prefix of `heights`.
     MasterBlocks {

@@ -26,6 +26,7 @@ use crate::{
     signatures::SignatureChecks,
     slices::SliceLoader,
     snapshot::Snapshots,
+    snapshot_server::evict_captures,
 };
 
 /// The running replicas of one process. Cloning is cheap.
@@ -96,6 +97,8 @@ impl<A: Application> Replicas<A> {
         router::start(&process, replicas.mailboxes.subscribe(), owner_events);
         (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
         (process.runtime).spawn("master_blocks", keep_master_blocks(process.clone()));
+        let eviction = evict_captures(process.clone(), replicas.stores.subscribe());
+        process.runtime.spawn("captures", eviction);
         if process.role == ReplicaRole::Collator && recent_block_count > 0 {
             let retention = keep_recent_blocks(
                 process.clone(),

@@ -25,11 +25,11 @@ use crate::{
     process::Process,
     protocol::{
         BatchPrefix, BlockResponse, BlockWithBatches, CompactSlice, MAX_BLOCK_BATCHES,
-        MAX_REQUESTED_SLICES, Request, Response,
+        MAX_REQUESTED_SLICES, Request, Response, SnapshotRequest,
     },
     service::{Busy, RETRY_AFTER_MS, ServiceSlot},
     snapshot::Snapshots,
-    state_sync,
+    snapshot_server::{self, SnapshotResponse},
 };
 
 /// A requester can learn of finality before this process does. Its request waits this long.
@@ -84,7 +84,7 @@ pub(crate) fn start(process: &Arc<Process>, shards: ShardMapWatch<Snapshots<impl
                     peer,
                     permits: &permits,
                     slot: None,
-                    service_lookup_count: 0,
+                    unsent_cost_bytes: 0,
                 };
                 handler.answer_request(request, responder).await;
                 drop(permit);
@@ -124,8 +124,8 @@ struct RequestHandler<'a, A: Application> {
     peer: NodeId,
     permits: &'a PeerPermits,
     slot: Option<ServiceSlot<'a>>,
-    /// The lookups since `slot` was taken.
-    service_lookup_count: usize,
+    /// What the work since `slot` was taken costs besides the response.
+    unsent_cost_bytes: usize,
 }
 
 impl<'a, A: Application> RequestHandler<'a, A> {
@@ -154,18 +154,8 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 destination,
                 sources,
             } => encode_response(self.read_slices(destination, &sources).await),
-            Request::Snapshot {
-                shard,
-                height,
-                offset,
-            } => {
-                let read_chunk = async {
-                    let snapshots = self.shards.get(&shard).ok_or(Failure::Absent)?;
-                    self.acquire_slot().await?;
-                    let chunk = state_sync::serve_chunk(snapshots, self.peer, height, offset);
-                    chunk.await.ok_or(Failure::Absent)
-                };
-                encode_response(read_chunk.await)
+            Request::Snapshot { shard, request } => {
+                encode_response(self.read_snapshot(shard, request).await)
             }
             Request::MasterBlocks { heights } => {
                 let master = &self.process.master;
@@ -182,7 +172,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             | Request::ReducedMasterBlock { .. } => None,
         };
         let Some(response) = response else { return };
-        let byte_count = response.len() + self.service_lookup_count * LOOKUP_COST_BYTES;
+        let byte_count = response.len() + self.unsent_cost_bytes;
         responder.respond(response.into());
         if let Some(slot) = self.slot {
             slot.charge_response(byte_count).await;
@@ -210,7 +200,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         if !self.process.service.has_live_allowance(self.peer) {
             self.acquire_slot().await?;
         }
-        self.service_lookup_count += usize::from(self.slot.is_some());
+        self.unsent_cost_bytes += LOOKUP_COST_BYTES * usize::from(self.slot.is_some());
         self.charge_live_bytes(LOOKUP_COST_BYTES);
         Ok(())
     }
@@ -224,6 +214,21 @@ impl<'a, A: Application> RequestHandler<'a, A> {
 
     fn get_shard(&self, shard: ShardId) -> Result<&'a Arc<BlockStore<A>>, Failure> {
         Ok(&self.shards.get(&shard).ok_or(Failure::Absent)?.chain.blocks)
+    }
+
+    async fn read_snapshot(
+        &mut self,
+        shard: ShardId,
+        request: SnapshotRequest,
+    ) -> Result<SnapshotResponse, Failure> {
+        let chain = &self.shards.get(&shard).ok_or(Failure::Absent)?.chain;
+        if !matches!(request, SnapshotRequest::Release) {
+            self.acquire_slot().await?;
+        }
+        let response = snapshot_server::answer_request(chain, self.peer, request);
+        let response = response.await.ok_or(Failure::Absent)?;
+        self.unsent_cost_bytes += LOOKUP_COST_BYTES + response.count_unsent_bytes();
+        Ok(response)
     }
 
     async fn read_batches(

@@ -112,7 +112,7 @@ pub(crate) async fn load_segment<A: Application>(
         let hedge_delays = load
             .busy_peers
             .iter()
-            .map(|peer| peers.get_hedge_delay(*peer));
+            .map(|peer| peers.get_hedge_delay(*peer, Demand::Live));
         let hedge_delay = hedge_delays
             .max()
             .unwrap_or_default()

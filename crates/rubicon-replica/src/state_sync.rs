@@ -1,192 +1,106 @@
-//! Serving shard snapshots, and syncing from a peer's.
+//! Replaces a replica's state by a peer's.
+//!
+//! The peers may prune the blocks that become final during a long download. So the replica collects
+//! their commit records meanwhile, and applies those before it installs the state. A record verifies
+//! against its header alone, and is about a sixth of its block.
 
-use std::{collections::BTreeSet, convert::Infallible, sync::Arc, time::Duration};
+use std::sync::Arc;
 
+use borsh::BorshDeserialize;
 use bytes::Bytes;
-use parking_lot::Mutex;
-use rubicon_archive::protocol::compute_max_snapshot_bytes;
-use rubicon_engine::Application;
-use rubicon_fetch::{Demand, FetchError, REQUEST_TIMEOUT};
+use futures::{StreamExt, stream};
+use parking_lot::RwLock;
+use rubicon_engine::{
+    Application, Column, Executor, ShardState, StateImport, decode_record_header,
+};
+use rubicon_fetch::{
+    Demand, FetchError, Fetcher, REQUEST_TIMEOUT,
+    snapshot::{OfferVerdict, SnapshotDownload, SnapshotRequest, SnapshotSource},
+};
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalTip;
-use rubicon_types::NodeId;
+use rubicon_types::{Header, NodeId};
 
 use crate::{
     blocks::BlockStore,
-    catch_up::download_final_block,
     chain::Chain,
-    context::ShardContext,
-    process::MAX_CONCURRENT_DOWNLOADS,
-    protocol::{Request, SnapshotChunk},
-    snapshot::{Snapshots, capture_snapshot, decode_snapshot},
-    snapshot_transfer::ServedSnapshot,
+    peers::RETRY_DELAY,
+    protocol::{BlockResponse, Request},
+    snapshot::Snapshots,
 };
 
-const CHUNK_BYTES: usize = SnapshotChunk::FULL_BYTES;
-/// A snapshot is served until no chunk has been requested for this long, and for at most this long
-/// per chunk, so that a peer cannot keep an outdated one in service.
-const SERVED_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A new download gets a new snapshot if the served one is this many blocks old, and has no reader.
-const MAX_REUSED_AGE_BLOCKS: u64 = 2;
 /// An older snapshot is downloaded only if no peer has a newer one: its successors may soon be pruned.
 const MAX_PREFERRED_AGE_BLOCKS: u64 = 16;
-/// A second provider is asked after this long, plus [`HEDGE_US_PER_ACCOUNT`]. It covers two round trips.
-const DOWNLOAD_HEDGE_DELAY_US: u64 = 1_100_000;
-/// One download's share of the slowest supported link, so that a slow link causes no second one.
-const HEDGE_US_PER_ACCOUNT: u64 = 2_500;
-/// A download may take this long, plus [`DOWNLOAD_US_PER_ACCOUNT`] for the share that has arrived.
-const DOWNLOAD_GRACE_US: u64 = 5_000_000;
-/// About 2 MB/s. It counts the accounts in the final header, because a provider can claim any size.
-const DOWNLOAD_US_PER_ACCOUNT: u64 = 32;
-/// Each slow download multiplies the next one's time up to this factor, since the local link may be the cause.
-const MAX_DOWNLOAD_TIME_FACTOR: u64 = 64;
+/// After this many manifests the state machine decides again, since the log or a peer may have the next block.
+const MAX_MANIFEST_COUNT: usize = 8;
+/// Beyond this, a download restarts from a new manifest and keeps its addresses. On a link that can
+/// carry the shard's blocks, the records stay below a fifth of the remaining columns.
+const MAX_RECORD_BYTES_PER_ACCOUNT: u64 = 8;
+const MIN_RECORD_LIMIT_BYTES: u64 = 32 << 20;
+const MAX_CONCURRENT_RECORDS: usize = 4;
 
-fn rank_providers(snapshots: &Snapshots<impl Application>) -> Vec<NodeId> {
-    let (shard, last_provider) = (
-        &snapshots.chain.blocks,
-        *snapshots.chain.blocks.transfer.last_provider.lock(),
-    );
-    let mut providers = shard.get_holders().block_providers.clone();
-    let index = providers
-        .iter()
-        .position(|provider| Some(*provider) == last_provider);
-    providers.rotate_left(index.map_or(0, |index| index + 1));
-    shard.process.peers.rank_providers(&providers)
-}
+/// A commit record that matches a final header, and the master block that lists that header.
+type FinalRecord = (Bytes, u64);
 
-/// Returns a chunk of the served snapshot. A new download captures one if none is being served.
-pub(crate) async fn serve_chunk(
-    snapshots: &Arc<Snapshots<impl Application>>,
-    peer: NodeId,
-    height: Option<u64>,
-    offset: u64,
-) -> Option<SnapshotChunk> {
-    let shard = &snapshots.chain.blocks;
-    let mut served = snapshots.chain.blocks.transfer.served.lock().await;
-    served.take_if(|served| {
-        height.is_none()
-            && served.readers.iter().all(|reader| *reader == peer)
-            && served.height + MAX_REUSED_AGE_BLOCKS <= shard.final_height()
-    });
-    if served.is_none() && height.is_none() && shard.status.borrow().has_state {
-        let (height, write) = capture_snapshot(&snapshots.chain).await;
-        let encode = move || {
-            let mut bytes = Vec::new();
-            write(&mut bytes).map(|()| bytes)
-        };
-        let bytes: Bytes = shard
-            .process
-            .runtime
-            .compute(Priority::Service, encode)
-            .await
-            .ok()?
-            .into();
-        let release =
-            release_served_snapshot(snapshots.clone(), height, bytes.len().div_ceil(CHUNK_BYTES));
-        *served = Some(ServedSnapshot {
-            height,
-            bytes,
-            was_requested: false,
-            readers: BTreeSet::new(),
-        });
-        shard.process.runtime.spawn("served_snapshot", release);
+/// Jobs that were cancelled can still hold a reference, so the value is taken out to be consumed.
+type SharedImport<E> = Arc<RwLock<Option<StateImport<E>>>>;
+
+struct Replicas<'a, A: Application>(&'a BlockStore<A>);
+
+impl<A: Application> SnapshotSource for Replicas<'_, A> {
+    type Application = A;
+
+    fn get_fetcher(&self) -> &Fetcher {
+        &self.0.process.peers
     }
-    let served = served
-        .as_mut()
-        .filter(|served| height.is_none_or(|height| height == served.height))?;
-    // Only a download in progress keeps the snapshot, so that retries cannot pin an outdated one.
-    served.was_requested |= height.is_some();
-    let rest = served.bytes.get(usize::try_from(offset).ok()?..)?;
-    match rest.len() > CHUNK_BYTES {
-        true => served.readers.insert(peer),
-        false => served.readers.remove(&peer),
-    };
-    Some(SnapshotChunk {
-        height: served.height,
-        total_bytes: served.bytes.len() as u64,
-        bytes: rest[..rest.len().min(CHUNK_BYTES)].to_vec(),
-    })
-}
 
-async fn release_served_snapshot(
-    snapshots: Arc<Snapshots<impl Application>>,
-    height: u64,
-    chunk_count: usize,
-) {
-    let shard = &snapshots.chain.blocks;
-    for remaining_count in (0..chunk_count).rev() {
-        shard.process.runtime.sleep(SERVED_IDLE_TIMEOUT).await;
-        let mut served = snapshots.chain.blocks.transfer.served.lock().await;
-        let Some(current) = served.as_mut().filter(|served| served.height == height) else {
-            return;
+    fn list_providers(&self) -> Vec<NodeId> {
+        self.0.get_holders().block_providers.clone()
+    }
+
+    async fn send_request<T: BorshDeserialize + Send>(
+        &self,
+        peer: NodeId,
+        request: SnapshotRequest,
+        demand: Demand<'_>,
+    ) -> Result<T, FetchError> {
+        let (shard, peers) = (self.0.id, &self.0.process.peers);
+        (peers.request_from(peer, &Request::Snapshot { shard, request }, demand)).await
+    }
+
+    async fn review_offer(&self, header: &Header, master_height: u64) -> OfferVerdict {
+        let (shard, status) = (self.0, self.0.status.borrow().clone());
+        if status.has_state && header.height <= status.final_height {
+            return OfferVerdict::Useless;
+        }
+        let is_final = match header.height {
+            0 => master_height == 0 && *header == shard.process.genesis.get_header(shard.id),
+            _ => is_header_final(shard, header, master_height).await,
         };
-        if remaining_count == 0 || !std::mem::take(&mut current.was_requested) {
-            *served = None;
-            return;
+        let final_height = shard.read_master_entry(|entry| entry.header.height);
+        match final_height.saturating_sub(header.height) {
+            _ if !is_final => OfferVerdict::NotFinal,
+            0..=MAX_PREFERRED_AGE_BLOCKS => OfferVerdict::Current,
+            _ => OfferVerdict::Outdated,
         }
     }
 }
 
-/// Installs a peer's snapshot if it is final and ahead of the local state.
+async fn is_header_final(
+    shard: &BlockStore<impl Application>,
+    header: &Header,
+    master_height: u64,
+) -> bool {
+    shard.read_master_entry(|entry| entry.header == *header && entry.finalized_at == master_height)
+        || (shard.find_final_header(master_height, header.height).await)
+            .is_some_and(|certified| certified.header == *header)
+}
+
+/// Installs a peer's state if it is final and ahead of the local one.
 pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
-    // A slow download may mean a slow link, which fewer downloads then share.
-    let permit_count = (*snapshots.chain.blocks.transfer.download_time_factor.lock())
-        .min(MAX_CONCURRENT_DOWNLOADS as u64);
-    let _permit = snapshots
-        .chain
-        .blocks
-        .process
-        .download_permits
-        .acquire_many(permit_count as u32)
-        .await;
-    tokio::select! {
-        biased;
-        tip = install_snapshot(snapshots) => tip,
-        never = store_new_blocks(snapshots) => match never {},
-    }
-}
-
-/// Logs each block that becomes final. The peers may prune it before a long download ends, and
-/// the snapshot could then never be brought up to date.
-async fn store_new_blocks(snapshots: &Snapshots<impl Application>) -> Infallible {
     let shard = &snapshots.chain.blocks;
-    let mut height = shard.read_master_entry(|entry| entry.header.height).max(1);
-    *snapshots.download_start_height.lock() = height;
-    loop {
-        shard
-            .wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)
-            .await;
-        download_final_block(shard, rank_providers(snapshots), height).await;
-        height += 1;
-    }
-}
-
-/// Sends an empty request to the providers in turn, until one answers. A large download is not
-/// hedged, so each silent provider would cost its whole timeout.
-async fn suspect_silent_providers(snapshots: &Snapshots<impl Application>) {
-    let (shard, peers) = (
-        snapshots.chain.blocks.id,
-        &snapshots.chain.blocks.process.peers,
-    );
-    let request = Request::Batches {
-        shard,
-        hashes: Vec::new(),
-    };
-    let probe = async |peer| {
-        let response = peers
-            .request_from::<Vec<Vec<u8>>>(peer, &request, Demand::Stored)
-            .await;
-        (response != Err(FetchError::Failed))
-            .then_some(())
-            .ok_or(FetchError::Failed)
-    };
-    let _ = (peers.fetch(rank_providers(snapshots), Demand::Stored, probe)).await;
-}
-
-async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
-    let shard = &snapshots.chain.blocks;
-    suspect_silent_providers(snapshots).await;
-    let (peer, chain) = fetch_snapshot(snapshots).await?;
+    *snapshots.download_start_height.lock() = shard.read_master_entry(|entry| entry.header.height);
+    let (peer, chain) = download_chain(shard).await?;
     tracing::info!(
         shard = shard.id.0,
         height = chain.state.final_header().height,
@@ -198,161 +112,131 @@ async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<Fin
         (status.lacks_history, status.has_outgoing_slices) = (shard.process.keeps_history, false);
         snapshots.outbox_repair.notify_one();
     });
-    *snapshots.chain.blocks.transfer.download_time_factor.lock() = 1;
-    *snapshots.chain.blocks.transfer.last_provider.lock() = Some(peer);
     Some(tip)
 }
 
-/// Downloads and verifies a snapshot, and returns it with its provider. A slow download ends the attempt.
-async fn fetch_snapshot<A: Application>(snapshots: &Snapshots<A>) -> Option<(NodeId, Chain<A>)> {
-    let (shard, peers) = (
-        &snapshots.chain.blocks,
-        &snapshots.chain.blocks.process.peers,
-    );
-    let time_factor = *snapshots.chain.blocks.transfer.download_time_factor.lock();
+/// Returns a verified state, with the provider of its manifest.
+async fn download_chain<A: Application>(shard: &BlockStore<A>) -> Option<(NodeId, Chain<A>)> {
+    let (source, runtime) = (Replicas(shard), &shard.process.runtime);
     let account_count = shard.read_master_entry(|entry| entry.header.account_count);
-    let hedge_delay = Duration::from_micros(
-        DOWNLOAD_HEDGE_DELAY_US + account_count * HEDGE_US_PER_ACCOUNT * time_factor,
-    );
-    let mut providers = rank_providers(snapshots);
-    for max_age_blocks in [MAX_PREFERRED_AGE_BLOCKS, u64::MAX] {
-        let outdated = Mutex::new(Vec::new());
-        let download = async |peer| {
-            match download_snapshot(shard, peer, max_age_blocks, time_factor).await {
-                Ok(bytes) => return Some((peer, Some(bytes))),
-                Err(DownloadError::Unavailable) => return None,
-                Err(DownloadError::Outdated) => {
-                    outdated.lock().push(peer);
-                    return None;
-                }
-                Err(DownloadError::TooSlow { factor }) => {
-                    *snapshots.chain.blocks.transfer.download_time_factor.lock() =
-                        MAX_DOWNLOAD_TIME_FACTOR.min(factor * time_factor);
-                }
-            }
-            tracing::warn!(
-                shard = shard.id.0,
-                peer = peer.0,
-                "abandoned a slow download"
-            );
-            peers.suspect_peer(peer);
-            Some((peer, None))
-        };
-        let verify = async |(peer, bytes): (NodeId, Option<Vec<u8>>)| {
-            let Some(bytes) = bytes else {
-                return Some(None);
+    let mut download = SnapshotDownload::open(&source, account_count).await?;
+    let import = SharedImport::<A::Executor>::default();
+    for _ in 0..MAX_MANIFEST_COUNT {
+        let (shared, manifest) = (import.clone(), download.manifest.clone());
+        let addresses = Arc::new(rubicon_engine::MemoryAddresses::default());
+        let list_missing_chunks = move || {
+            let mut slot = shared.write();
+            let import = match slot.take() {
+                Some(import) => import.rebase(manifest),
+                None => StateImport::new(manifest, addresses),
             };
-            let chain = verify_snapshot(shard, bytes).await.inspect_err(|error| {
-                tracing::warn!(shard = shard.id.0, peer = peer.0, %error, "refused a snapshot");
-                peers.suspect_peer(peer);
+            let mut ids = import.list_missing_chunks();
+            ids.retain(|id| {
+                id.column != Column::Addresses || !import.check_stored_addresses(id.number)
             });
-            Some(Some((peer, chain.ok()?)))
+            // Addresses outlast a new manifest and a restart.
+            ids.sort_by_key(|id| id.column != Column::Addresses);
+            *slot = Some(import);
+            ids
         };
-        // Behind a full link every provider counts as unreachable, so those are awaited too.
-        let order = providers.into_iter();
-        let result = peers.fetch_in_order(order, hedge_delay, |_| true, &download, &verify);
-        match result.await {
-            Some(snapshot) => return snapshot,
-            None => providers = outdated.into_inner(),
+        let shared = import.clone();
+        let add_chunk = move |id, bytes: Vec<u8>| {
+            (shared.read().as_ref()).map_or(Ok(()), |import| import.add_chunk(id, &bytes))
+        };
+        let import_chunks = async {
+            let ids = runtime.compute(Priority::Background, list_missing_chunks);
+            download.import_chunks(ids.await, add_chunk).await
+        };
+        let mut records = Vec::new();
+        let result = tokio::select! {
+            biased;
+            result = import_chunks => result,
+            () = collect_records(shard, download.manifest.header(), &mut records) => None,
+        };
+        if result.is_none() {
+            download = download.reopen().await?;
+            continue;
         }
+        let peer = download.get_provider();
+        let master_height = records
+            .last()
+            .map_or(download.master_height, |record| record.1);
+        download.finish();
+        let build = move || build_state(import.write().take().expect("it was created"), records);
+        let state = (runtime.compute(Priority::Background, build).await)
+            .inspect_err(|error| {
+                tracing::warn!(
+                    shard = shard.id.0,
+                    error,
+                    "cannot build the downloaded state"
+                )
+            })
+            .ok()?;
+        return Some((peer, Chain::new(state, master_height)));
     }
     None
 }
 
-/// Whether a snapshot at `height` is ahead of the local state.
-fn is_useful(shard: &ShardContext, height: u64) -> bool {
-    let status = shard.status.borrow();
-    !status.has_state || height > status.final_height
+fn build_state<E: Executor>(
+    import: StateImport<E>,
+    records: Vec<FinalRecord>,
+) -> Result<ShardState<E>, String> {
+    let mut replay = (import.finish().map_err(|error| error.to_string())?).start_replay();
+    (records
+        .into_iter()
+        .try_for_each(|(record, _)| replay.apply_record(&record)))
+    .and_then(|()| replay.finish())
+    .map_err(|error| error.to_string())
 }
 
-enum DownloadError {
-    /// The peer failed, or has no snapshot ahead of the local state.
-    Unavailable,
-    /// Its snapshot is more than `max_age_blocks` old.
-    Outdated,
-    /// It sends below the minimum rate, so the next download gets `factor` times as long.
-    TooSlow { factor: u64 },
-}
-
-async fn download_snapshot<A: Application>(
-    shard: &BlockStore<A>,
-    peer: NodeId,
-    max_age_blocks: u64,
-    time_factor: u64,
-) -> Result<Vec<u8>, DownloadError> {
-    let (account_count, final_height) =
-        shard.read_master_entry(|entry| (entry.header.account_count, entry.header.height));
-    let max_bytes = compute_max_snapshot_bytes::<A>(account_count);
-    let started_at_us = shard.process.runtime.monotonic_us();
-    let timeout = SERVED_IDLE_TIMEOUT.min(REQUEST_TIMEOUT * time_factor as u32);
-    let (mut bytes, mut height) = (Vec::new(), None);
-    loop {
-        let request = Request::Snapshot {
-            shard: shard.id,
-            height,
-            offset: bytes.len() as u64,
-        };
-        let requested_at_us = shard.process.runtime.monotonic_us();
-        let response =
-            (shard.process.peers).request_within::<SnapshotChunk>(peer, &request, timeout);
-        let Ok(chunk) = response.await else {
-            shard.process.peers.suspect_peer(peer);
-            let elapsed_us = shard.process.runtime.monotonic_us() - requested_at_us;
-            return Err(match elapsed_us >= timeout.as_micros() as u64 {
-                // Less than one chunk per timeout is below a quarter of the minimum rate.
-                true => DownloadError::TooSlow { factor: 4 },
-                false => DownloadError::Unavailable,
-            });
-        };
-        if chunk.total_bytes > max_bytes || !is_useful(shard, chunk.height) {
-            return Err(DownloadError::Unavailable);
-        }
-        if final_height.saturating_sub(chunk.height) > max_age_blocks {
-            return Err(DownloadError::Outdated);
-        }
-        bytes.extend_from_slice(&chunk.bytes);
-        if bytes.len() as u64 >= chunk.total_bytes || chunk.bytes.len() < CHUNK_BYTES {
-            return Ok(bytes);
-        }
-        let received_share = bytes.len() as f64 / chunk.total_bytes as f64;
-        let transfer_us =
-            ((account_count * DOWNLOAD_US_PER_ACCOUNT) as f64 * received_share) as u64;
-        let elapsed_us = shard.process.runtime.monotonic_us() - started_at_us;
-        if elapsed_us > DOWNLOAD_GRACE_US + transfer_us * time_factor {
-            return Err(DownloadError::TooSlow { factor: 2 });
-        }
-        height = Some(chunk.height);
+/// Appends the record of each block after `header` as it becomes final. Returns once they are too large.
+async fn collect_records(
+    shard: &BlockStore<impl Application>,
+    header: &Header,
+    records: &mut Vec<FinalRecord>,
+) {
+    let mut remaining_bytes =
+        MIN_RECORD_LIMIT_BYTES.max(header.account_count * MAX_RECORD_BYTES_PER_ACCOUNT);
+    let mut fetches = stream::iter(header.height + 1..)
+        .map(|height| fetch_record(shard, height))
+        .buffered(MAX_CONCURRENT_RECORDS);
+    while let Some(record) = fetches.next().await
+        && let Some(byte_count) = remaining_bytes.checked_sub(record.0.len() as u64)
+    {
+        remaining_bytes = byte_count;
+        records.push(record);
     }
 }
 
-async fn verify_snapshot<A: Application>(
-    shard: &BlockStore<A>,
-    bytes: Vec<u8>,
-) -> Result<Chain<A>, String> {
-    let chain = shard
-        .process
-        .runtime
-        .compute(Priority::Background, move || decode_snapshot::<A>(&bytes))
-        .await?;
-    let (header, master_height) = (
-        chain.state.final_header().clone(),
-        chain.final_master_height,
-    );
-    let is_final = if header.height == 0 {
-        master_height == 0 && header == shard.process.genesis.get_header(shard.id)
-    } else {
-        shard.read_master_entry(|entry| {
-            entry.header == header && entry.finalized_at == master_height
-        }) || shard
-            .find_final_header(master_height, header.height)
-            .await
-            .is_some_and(|certified| certified.header == header)
+/// Waits until the block at `height` is final, and a peer has sent its record.
+async fn fetch_record(shard: &BlockStore<impl Application>, height: u64) -> FinalRecord {
+    let (peers, runtime) = (&shard.process.peers, &shard.process.runtime);
+    (shard.wait_for_master(|state| state.shards[shard.id.index()].header.height >= height)).await;
+    let request = Request::Block {
+        shard: shard.id,
+        height,
     };
-    if !is_final || !is_useful(shard, header.height) {
-        return Err(format!(
-            "the header at height {} is outdated, or not in master block {master_height}",
-            header.height
-        ));
+    let fetch = |peer| peers.request_from(peer, &request, Demand::Stored);
+    let validate = |BlockResponse {
+                        master_height,
+                        body,
+                    }| async move {
+        let record = Bytes::from(body.record);
+        let decode = move || Some((decode_record_header(&record).ok()?, record));
+        let (header, record) = runtime.compute(Priority::Background, decode).await?;
+        (header.height == height && is_header_final(shard, &header, master_height).await)
+            .then_some((record, master_height))
+    };
+    let mut delay = RETRY_DELAY;
+    loop {
+        let providers = shard.get_holders().block_providers.clone();
+        if let Ok(record) = peers
+            .fetch_and_validate(providers, Demand::Stored, &fetch, &validate)
+            .await
+        {
+            return record;
+        }
+        runtime.sleep(delay).await;
+        delay = REQUEST_TIMEOUT.min(2 * delay);
     }
-    Ok(chain)
 }

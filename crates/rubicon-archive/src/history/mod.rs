@@ -7,6 +7,7 @@
 mod copies;
 mod other_recovery;
 mod peers;
+mod snapshot_source;
 mod start_filter;
 mod states;
 

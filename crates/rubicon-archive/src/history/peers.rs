@@ -5,6 +5,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
 use rubicon_consensus::{RecoveryReviewer, RecoveryVerdict};
+use rubicon_fetch::Fetcher;
 use rubicon_master::{FinalityVerifier, compute_quorum};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
@@ -51,6 +52,7 @@ struct PeerHealth {
 pub(super) struct Peers {
     runtime: Runtime,
     pub network: Network,
+    pub fetcher: Fetcher,
     verifier: FinalityVerifier,
     pub start_filter: Arc<StartFilter>,
     health: Mutex<BTreeMap<NodeId, PeerHealth>>,
@@ -61,6 +63,7 @@ impl Peers {
         let reviewer = RecoveryReviewer::new(runtime.clone(), network.clone());
         Self {
             start_filter: Arc::new(StartFilter::new(reviewer)),
+            fetcher: Fetcher::new(runtime.clone(), network.clone()),
             runtime,
             network,
             verifier,

@@ -1,30 +1,19 @@
-//! Current master and shard states from the replicas, for checkpoints and snapshots.
+//! Current master states from the replicas, for checkpoints.
 
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_engine::{Application, ShardState};
+use rubicon_engine::Application;
 use rubicon_master::{MasterState, StateProof, compute_quorum};
-use rubicon_runtime::Priority;
-use rubicon_types::{Header, NodeId};
+use rubicon_types::NodeId;
 
 use super::{History, RETRY_DELAY, peers::REQUEST_TIMEOUT};
-use crate::protocol::{Answer, HistoryRequest, SnapshotChunk, compute_max_snapshot_bytes};
+use crate::protocol::{Answer, HistoryRequest};
 
-/// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
-const FINALITY_TIMEOUT: Duration = Duration::from_secs(5);
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(1);
 /// After this many consecutive failures to fetch a master state, the archive is asked for one.
 const MAX_STATE_FAILURES: u64 = 3;
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// A verified snapshot of a final state.
-pub(crate) struct FetchedSnapshot {
-    pub height: u64,
-    pub master_height: u64,
-    pub bytes: Bytes,
-}
 
 impl<A: Application> History<A> {
     /// The verified height of one validator's latest master block, if it answers.
@@ -135,66 +124,5 @@ impl<A: Application> History<A> {
             self.0.runtime.sleep(RETRY_DELAY).await;
         };
         self.0.revision_state.lock().insert(state).clone()
-    }
-
-    /// A snapshot at or after the block with the final `header`. Asks each replica once.
-    pub(crate) async fn fetch_snapshot(&self, header: &Header) -> Option<FetchedSnapshot> {
-        for peer in self.0.peers.list_shard_replicas(header.shard).nodes {
-            if let Some(bytes) = self.download_snapshot(peer, header).await
-                && let Some(snapshot) = self.verify_snapshot(header, bytes).await
-            {
-                return Some(snapshot);
-            }
-            self.0.peers.demote_peer(peer);
-        }
-        None
-    }
-
-    async fn download_snapshot(&self, peer: NodeId, header: &Header) -> Option<Bytes> {
-        let (mut bytes, mut height) = (Vec::new(), None);
-        loop {
-            let request = HistoryRequest::Snapshot {
-                shard: header.shard,
-                height,
-                offset: bytes.len() as u64,
-            };
-            let Answer::Found(chunk) = self
-                .0
-                .peers
-                .send_request::<SnapshotChunk>(peer, &request, REQUEST_TIMEOUT)
-                .await?
-            else {
-                return None;
-            };
-            bytes.extend_from_slice(&chunk.bytes);
-            let total_bytes = chunk
-                .total_bytes
-                .min(compute_max_snapshot_bytes::<A>(header.account_count));
-            if bytes.len() as u64 >= total_bytes || chunk.bytes.len() < SnapshotChunk::FULL_BYTES {
-                return Some(bytes.into());
-            }
-            height = Some(chunk.height);
-        }
-    }
-
-    async fn verify_snapshot(&self, oldest: &Header, mut bytes: Bytes) -> Option<FetchedSnapshot> {
-        let master_height = bytes::Buf::try_get_u64_le(&mut bytes).ok()?;
-        let (runtime, snapshot) = (&self.0.runtime, bytes.clone());
-        let decode = move || {
-            ShardState::<A::Executor>::from_snapshot(&snapshot)
-                .map(|state| state.final_header().clone())
-        };
-        let header = runtime.compute(Priority::Background, decode).await.ok()?;
-        let master_block = runtime
-            .timeout(FINALITY_TIMEOUT, self.wait_for_master_block(master_height))
-            .await??;
-        let is_valid = header.shard == oldest.shard
-            && header.height >= oldest.height
-            && master_block.headers.contains(&header);
-        is_valid.then_some(FetchedSnapshot {
-            height: header.height,
-            master_height,
-            bytes,
-        })
     }
 }

@@ -25,6 +25,8 @@ pub(crate) struct LinkEstimate {
     /// The latency of the last provider.
     latency_ms: u64,
     reserved_bytes: u64,
+    /// What the running downloads have yet to receive.
+    admitted_bytes: u64,
     /// The sum over all bulk responses.
     received_bytes: u64,
 }
@@ -46,6 +48,13 @@ impl LinkEstimate {
             .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
+    /// The largest response to request of a divisible object. A small first one measures the rate
+    /// before it is overdue, since a hedge would fill a slow link with copies.
+    pub fn get_max_piece_bytes(&self) -> u64 {
+        self.rate
+            .map_or(MIN_WINDOW_BYTES, |_| self.get_window_bytes())
+    }
+
     /// Reserves `byte_count` if the window has room, or is empty. Returns all reserved bytes.
     pub fn try_reserve(&mut self, byte_count: u64) -> Option<u64> {
         let reserved_bytes = self.reserved_bytes + byte_count;
@@ -57,6 +66,17 @@ impl LinkEstimate {
 
     pub fn release_bytes(&mut self, byte_count: u64) {
         self.reserved_bytes -= byte_count;
+    }
+
+    /// Starts a download of `byte_count`, unless the running ones need two windows or more.
+    pub fn try_admit_download(&mut self, byte_count: u64) -> bool {
+        let is_admitted = self.admitted_bytes < 2 * self.get_window_bytes();
+        self.admitted_bytes += byte_count * u64::from(is_admitted);
+        is_admitted
+    }
+
+    pub fn record_download_progress(&mut self, byte_count: u64) {
+        self.admitted_bytes -= byte_count;
     }
 
     /// Twice the time that a response may wait for the link, if `queued_bytes` were reserved with it.
@@ -94,7 +114,7 @@ impl LinkEstimate {
         let previous = self.rate.unwrap_or(INITIAL_RATE);
         if elapsed_ms > target_ms {
             self.rate = Some(sample.max(previous / MAX_CHANGE_FACTOR).max(MIN_RATE));
-        } else if sample > previous {
+        } else if sample > previous || (self.rate.is_none() && byte_count >= MIN_WINDOW_BYTES) {
             self.rate = Some(sample);
         }
     }

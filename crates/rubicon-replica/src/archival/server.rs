@@ -20,7 +20,7 @@ use crate::{
     server::FINALITY_TIMEOUT_MS,
     service::ServiceSlot,
     snapshot::Snapshots,
-    state_sync,
+    snapshot_server,
 };
 
 const MAX_REQUESTS_PER_PEER: usize = 1024;
@@ -131,16 +131,14 @@ async fn answer_request<'a>(
             };
             encode_response(process, read.await)
         }
-        HistoryRequest::Snapshot {
-            shard,
-            height,
-            offset,
-        } => {
-            let read_chunk = async {
+        HistoryRequest::Snapshot { shard, request } => {
+            let read = async {
+                let chain = &shards.get(&shard)?.chain;
                 *slot = Some(process.service.acquire_slot(peer).await.ok()?);
-                state_sync::serve_chunk(shards.get(&shard)?, peer, height, offset).await
+                let response = snapshot_server::answer_request(chain, peer, request).await;
+                Some(response.map_or(Answer::Absent { next_height: 0 }, Answer::Found))
             };
-            encode_response(process, read_chunk.await.map(Answer::Found))
+            encode_response(process, read.await)
         }
     }
 }

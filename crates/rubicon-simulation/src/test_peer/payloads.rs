@@ -194,8 +194,7 @@ impl TestPeer {
             Flood::SnapshotRequests => encode_per_shard(&|header| {
                 encode(&Request::Snapshot {
                     shard: header.shard,
-                    height: None,
-                    offset: 0,
+                    request: rubicon_replica::protocol::SnapshotRequest::Manifest,
                 })
             }),
             Flood::LargestMessages => vec![vec![0; channel.get_policy().max_bytes]],

@@ -5,7 +5,7 @@ use rubicon_network::{
     Channel,
     simulated::{Delivery, DeliveryKind},
 };
-use rubicon_replica::protocol::{CompactSlice, Proposal, Request, SnapshotChunk};
+use rubicon_replica::protocol::{CompactSlice, Proposal, Request, SnapshotOffer};
 use rubicon_simulation::{Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{Header, NodeId, SecretKey, TICK_MS, decode, encode};
 
@@ -244,19 +244,12 @@ fn well_formed_wrong_snapshot_is_refused_and_fetched_elsewhere() {
         while state.pending_count() > 0 {
             state.finalize_oldest();
         }
-        let mut forged_state = Vec::new();
-        state
-            .capture_snapshot()
-            .write_to(&mut forged_state)
-            .unwrap();
+        let manifest = state.capture_snapshot().manifest().encode();
         alter_responses(cluster, move |payload| {
-            let chunk = decode::<Option<SnapshotChunk>>(payload).ok()??;
-            let bytes = [chunk.bytes.get(..8)?, &forged_state].concat();
-            Some(encode(&Some(SnapshotChunk {
-                total_bytes: bytes.len() as u64,
-                bytes,
-                ..chunk
-            })))
+            crate::downloads::decode_snapshot_header(payload)?;
+            let offer = decode::<Option<SnapshotOffer>>(payload).ok()??;
+            let manifest = manifest.clone();
+            Some(encode(&Some(SnapshotOffer { manifest, ..offer })))
         });
         for id in cluster.chain.list_collators(DESTINATION) {
             cluster.inject_fault(&[id], Fault::WipeDisk, 1).await;

@@ -6,10 +6,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
+use rubicon_engine::{Executor, StateSnapshot};
 use rubicon_ledger::Action;
 use rubicon_network::Channel;
 use rubicon_replica::ReadError;
-use rubicon_replica::protocol::{Proposal, Request, SnapshotChunk};
+use rubicon_replica::protocol::{ChunkPiece, Proposal, Request, SnapshotOffer, SnapshotRequest};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_types::{NodeId, decode, encode};
 
@@ -35,17 +36,23 @@ fn record_requests(
     recipients
 }
 
-/// Returns the response with which `provider` would now serve its whole snapshot of `SOURCE`.
-async fn capture_chunk(cluster: &Cluster, provider: NodeId) -> SnapshotChunk {
-    let replica = cluster.get_replica(provider, SOURCE).unwrap();
-    let state = replica.lock_state().await.unwrap();
-    let master_height = replica.watch_status().borrow().final_master_height;
-    let mut bytes = master_height.to_le_bytes().to_vec();
-    state.capture_snapshot().write_to(&mut bytes).unwrap();
-    SnapshotChunk {
-        height: state.final_header().height,
-        total_bytes: bytes.len() as u64,
-        bytes,
+/// Returns the response to `request` of a provider that has captured `snapshot` at `master_height`.
+fn answer_snapshot_request(
+    snapshot: &StateSnapshot<impl Executor>,
+    master_height: u64,
+    request: &SnapshotRequest,
+) -> Vec<u8> {
+    match *request {
+        SnapshotRequest::Chunk { id, .. } => {
+            encode(&snapshot.read_chunk(id).ok().map(|bytes| ChunkPiece {
+                total_bytes: bytes.len() as u64,
+                bytes,
+            }))
+        }
+        _ => encode(&Some(SnapshotOffer {
+            master_height,
+            manifest: snapshot.manifest().encode(),
+        })),
     }
 }
 
@@ -190,20 +197,27 @@ fn endless_download_does_not_pin_an_outdated_snapshot() {
         for provider in cluster.chain.list_nodes() {
             let (task_runtime, network) = (runtime.clone(), network.clone());
             runtime.spawn("download", async move {
-                let (mut height, interval) = (None, Duration::from_secs(1));
+                let (mut request, interval) = (SnapshotRequest::Manifest, Duration::from_secs(1));
                 loop {
-                    let request = encode(&Request::Snapshot {
+                    let payload = encode(&Request::Snapshot {
                         shard: SOURCE,
-                        height,
-                        offset: 0,
+                        request: request.clone(),
                     });
-                    let response = network
-                        .request(provider, Channel::ShardData, request.into(), interval)
-                        .await;
-                    height = response
-                        .ok()
-                        .and_then(|bytes| decode::<Option<SnapshotChunk>>(&bytes).unwrap())
-                        .map(|chunk| chunk.height);
+                    let response =
+                        network.request(provider, Channel::ShardData, payload.into(), interval);
+                    if let Ok(bytes) = response.await
+                        && let Ok(Some(offer)) = decode::<Option<SnapshotOffer>>(&bytes)
+                        && let Ok(manifest) = rubicon_engine::Manifest::decode(&offer.manifest)
+                    {
+                        let id = manifest.list_chunks().next().unwrap();
+                        let hash = manifest.get_chunk_hash(id).unwrap();
+                        request = SnapshotRequest::Chunk {
+                            id,
+                            hash,
+                            offset: 0,
+                            byte_count: 1 << 16,
+                        };
+                    }
                     task_runtime.sleep(interval).await;
                 }
             });
@@ -220,9 +234,15 @@ fn endless_download_does_not_pin_an_outdated_snapshot() {
 fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
     run_scenario(1, create_pruning_parameters(), async |cluster| {
         warm_up(cluster, Traffic::default()).await;
-        let mut chunks = Vec::new();
+        let mut captures = Vec::new();
         for _ in 0..15 {
-            chunks.push(capture_chunk(cluster, cluster.chain.list_verifiers(SOURCE)[0]).await);
+            let replica =
+                (cluster.get_replica(cluster.chain.list_verifiers(SOURCE)[0], SOURCE)).unwrap();
+            let snapshot = replica.lock_state().await.unwrap().capture_snapshot();
+            captures.push((
+                snapshot,
+                replica.watch_status().borrow().final_master_height,
+            ));
             cluster.wait_for_blocks(2, 10_000).await;
         }
         cluster.wait_for_blocks(70, 60_000).await;
@@ -235,7 +255,8 @@ fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
         wait_until_ready(cluster, joiner, 20_000).await;
 
         let provider = providers.lock()[0];
-        let (task_cluster, mut chunks) = (cluster.clone(), chunks.into_iter());
+        let (task_cluster, mut captures, mut capture) =
+            (cluster.clone(), captures.into_iter(), None);
         let (runtime, network) = cluster.start_process(provider);
         let mut requests = network.serve(Channel::ShardData);
         let verifiers = cluster.chain.list_verifiers(SOURCE);
@@ -243,14 +264,26 @@ fn series_of_outdated_snapshots_does_not_prevent_catching_up() {
         // Other requests go to an honest verifier, so that nothing makes the provider a suspect.
         runtime.clone().spawn("provider", async move {
             while let Some((_, bytes, responder)) = requests.recv().await {
-                let is_snapshot =
-                    matches!(decode(&bytes), Ok(Request::Snapshot { shard: SOURCE, .. }));
-                let chunk = is_snapshot.then(|| chunks.next()).flatten();
+                let answer = match decode(&bytes) {
+                    Ok(Request::Snapshot {
+                        shard: SOURCE,
+                        request,
+                    }) => {
+                        if matches!(request, SnapshotRequest::Manifest) {
+                            capture = captures.next();
+                        }
+                        (capture.as_ref()).map(|(snapshot, height)| {
+                            answer_snapshot_request(snapshot, *height, &request)
+                        })
+                    }
+                    _ => None,
+                };
                 let (cluster, network) = (task_cluster.clone(), network.clone());
                 runtime.spawn("request", async move {
-                    if chunk.is_some() {
-                        cluster.sleep_ms(4_000).await;
-                        return responder.respond(encode(&chunk).into());
+                    if let Some(answer) = answer {
+                        // A longer delay would make the joiner ask another provider too.
+                        cluster.sleep_ms(300).await;
+                        return responder.respond(answer.into());
                     }
                     let response =
                         network.request(honest, Channel::ShardData, bytes, Duration::from_secs(1));

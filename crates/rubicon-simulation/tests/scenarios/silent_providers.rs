@@ -3,7 +3,10 @@
 use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
 
 use crate::{
-    SOURCE, downloads::decode_snapshot_header, slow_restarts::measure_resumption, warm_up,
+    SOURCE,
+    downloads::{decode_chunk_piece, decode_snapshot_header},
+    slow_restarts::measure_resumption,
+    warm_up,
 };
 
 #[test]
@@ -50,9 +53,19 @@ fn needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds() {
     lose_snapshot_response(&ChainParameters::default());
 }
 
-/// Restarts a needed verifier, with and without the loss of its first response with a snapshot.
-pub(crate) fn lose_snapshot_response(parameters: &ChainParameters) {
-    for lost_count in [0, 1] {
+#[test]
+fn lost_response_of_a_large_snapshot_costs_under_five_seconds() {
+    for accounts_per_shard in [2_000, 20_000] {
+        lose_snapshot_response(&ChainParameters {
+            accounts_per_shard,
+            ..ChainParameters::default()
+        });
+    }
+}
+
+/// Restarts a needed verifier without a loss, with the loss of its first manifest, and with that of its first chunk.
+fn lose_snapshot_response(parameters: &ChainParameters) {
+    for (lost_count, is_chunk_lost) in [(0, false), (1, false), (1, true)] {
         run_scenario(1, parameters.clone(), async |cluster| {
             cluster.wait_for_blocks(2, 10_000).await;
             let verifiers = cluster.chain.list_verifiers(SOURCE);
@@ -63,7 +76,10 @@ pub(crate) fn lose_snapshot_response(parameters: &ChainParameters) {
             cluster.set_filter(move |delivery| {
                 let is_lost = remaining_count > 0
                     && delivery.recipient == returning
-                    && decode_snapshot_header(&delivery.payload).is_some();
+                    && match is_chunk_lost {
+                        true => decode_chunk_piece(&delivery).is_some(),
+                        false => decode_snapshot_header(&delivery.payload).is_some(),
+                    };
                 remaining_count -= u32::from(is_lost);
                 (!is_lost).then_some(delivery.payload)
             });
@@ -72,7 +88,7 @@ pub(crate) fn lose_snapshot_response(parameters: &ChainParameters) {
             let delay_ms = measure_resumption(cluster).await;
             assert!(
                 delay_ms <= 5_000,
-                "with lost_count {lost_count}, a snapshot download stalls the shards for {delay_ms} ms"
+                "with lost_count {lost_count} and is_chunk_lost {is_chunk_lost}, a snapshot download stalls the shards for {delay_ms} ms"
             );
         });
     }

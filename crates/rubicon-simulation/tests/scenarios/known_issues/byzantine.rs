@@ -4,13 +4,7 @@ use rubicon_client::proto::PaymentStatus;
 use rubicon_simulation::{ChainParameters, run_scenario};
 use rubicon_types::ShardId;
 
-use super::poll_until;
-use crate::{
-    SOURCE, create_tiny_parameters,
-    downloads::{Providers, pay_during_download},
-    mock_collator::MockCollator,
-    wait_for_answer,
-};
+use crate::{SOURCE, create_tiny_parameters, mock_collator::MockCollator, wait_for_answer};
 
 /// known-21: a process queries one unlisted dialer at a time, and each address gets a turn.
 #[test]
@@ -51,26 +45,6 @@ fn verifiers_refuse_a_block_that_starves_its_credits() {
             votes.len()
         );
         mock.stop();
-    });
-}
-
-/// known-22: a replica logs the batches of new blocks unverified while it downloads a snapshot.
-#[test]
-#[should_panic(expected = "one provider's false batches make the snapshot useless")]
-fn false_batches_of_one_provider_do_not_spoil_a_download() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        let providers = Providers {
-            omits_batches: true,
-            has_honest_providers: true,
-            ..Providers::default()
-        };
-        let (joiner, providers, height) = pay_during_download(cluster, providers).await;
-        providers.lock().pruned_height = height;
-        let is_ready = || cluster.get_node(joiner).is_some_and(|node| node.is_ready());
-        assert!(
-            poll_until(cluster, 10_000, is_ready).await,
-            "one provider's false batches make the snapshot useless"
-        );
     });
 }
 

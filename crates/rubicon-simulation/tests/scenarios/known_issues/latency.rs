@@ -91,16 +91,6 @@ fn blocks_resume_within_five_seconds_with_slow_syncs() {
     });
 }
 
-/// checks-2: a second request for a large snapshot would overload a slow link, so the first must time out.
-#[test]
-#[should_panic(expected = "with lost_count 1, a snapshot download stalls the shards")]
-fn lost_response_of_a_large_snapshot_costs_under_five_seconds() {
-    crate::silent_providers::lose_snapshot_response(&ChainParameters {
-        accounts_per_shard: 2_000,
-        ..ChainParameters::default()
-    });
-}
-
 /// storage-5: the leader keeps the votes for only the last four attempts of a shard. With rotation, each
 /// leader receives few enough of them.
 #[test]
