@@ -185,6 +185,8 @@ impl<A: Application> Admission<A> {
                         search = SettlementSearch::new(credits.clone(), height + 1, newest_height);
                         SearchStep::Continue
                     }
+                    // A replica that has just installed a snapshot may not have reached the credits.
+                    Err(EvidenceError::Pruned(_)) => return Err(EvidenceError::Incomplete(shard)),
                     result => {
                         let FinalBlock { block, finality } = &*result?;
                         master_heights.insert(height, finality.master_height);

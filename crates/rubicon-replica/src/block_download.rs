@@ -177,7 +177,7 @@ impl<A: Application> BlockStore<A> {
             None => {
                 // A block that has outlived its master block can no longer be verified.
                 let retained_height = self.process.master.get_state().retain_from_master_height();
-                let error = match response.master_height < retained_height {
+                let mut error = match response.master_height < retained_height {
                     true => FetchError::Absent,
                     false => FetchError::Failed,
                 };
@@ -185,7 +185,8 @@ impl<A: Application> BlockStore<A> {
                 if error == FetchError::Absent
                     && !self.process.master.is_stored(response.master_height)
                 {
-                    let _ = import_master_block(&self.process, peer, response.master_height).await;
+                    let import = import_master_block(&self.process, peer, response.master_height);
+                    error = import.await.err().unwrap_or(FetchError::Failed);
                 }
                 let certified = self
                     .find_final_header(response.master_height, height)
