@@ -27,7 +27,7 @@ use crate::{
         BatchPrefix, BlockResponse, BlockWithBatches, CompactSlice, MAX_BLOCK_BATCHES,
         MAX_REQUESTED_SLICES, Request, Response, SnapshotRequest,
     },
-    service::{Busy, RETRY_AFTER_MS, ServiceSlot},
+    service::{Busy, RETRY_AFTER_MS, ServiceSlot, discount_state_bytes},
     snapshot::Snapshots,
     snapshot_server::{self, SnapshotResponse},
 };
@@ -130,6 +130,7 @@ struct RequestHandler<'a, A: Application> {
 
 impl<'a, A: Application> RequestHandler<'a, A> {
     async fn answer_request(mut self, request: Request, responder: Responder) {
+        let is_state = matches!(request, Request::Snapshot { .. });
         let response = match request {
             Request::Batches { shard, hashes } => {
                 encode_response(self.read_batches(shard, &hashes).await)
@@ -172,11 +173,26 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             | Request::ReducedMasterBlock { .. } => None,
         };
         let Some(response) = response else { return };
-        let byte_count = response.len() + self.unsent_cost_bytes;
+        let mut byte_count = response.len() + self.unsent_cost_bytes;
+        if is_state {
+            let thread_count = self.process.runtime.thread_count();
+            byte_count = discount_state_bytes(byte_count, self.count_last_messages(), thread_count);
+        }
         responder.respond(response.into());
         if let Some(slot) = self.slot {
             slot.charge_response(byte_count).await;
         }
+    }
+
+    /// The messages in the last final blocks of this process's shards.
+    fn count_last_messages(&self) -> u64 {
+        let state = self.process.master.get_state();
+        (self
+            .shards
+            .keys()
+            .map(|shard| &state.shards[shard.index()].header))
+        .map(|header| u64::from(header.external_count) + u64::from(header.internal_count))
+        .sum()
     }
 
     /// Makes the rest of this request service work.

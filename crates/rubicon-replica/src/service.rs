@@ -19,6 +19,10 @@ const SLOTS_PER_PEER: usize = 2;
 /// An archiver's slots are its own, and the service rate does not apply to them.
 const SLOTS_PER_ARCHIVER: usize = 8;
 const BYTES_PER_S_PER_THREAD: u64 = 16 << 20;
+/// A process without load sends the chunks of a state this many times as fast.
+const MAX_IDLE_SPEEDUP: u64 = 4;
+/// The speedup falls linearly, and ends at this many messages per tick and thread.
+const BUSY_MESSAGES_PER_THREAD: u64 = 30_000;
 /// Unused rate accumulates for this long.
 const BURST_US: u64 = 100_000;
 /// Above what the busiest shard's standby reads.
@@ -132,6 +136,17 @@ impl ServiceQueue {
     }
 }
 
+/// What `byte_count` of a state cost, if the process's shards executed `message_count` in their last blocks.
+pub(crate) fn discount_state_bytes(
+    byte_count: usize,
+    message_count: u64,
+    thread_count: usize,
+) -> usize {
+    let busy_count = BUSY_MESSAGES_PER_THREAD * thread_count as u64;
+    let spare_count = busy_count.saturating_sub(message_count);
+    (byte_count as u64 * busy_count / (busy_count + (MAX_IDLE_SPEEDUP - 1) * spare_count)) as usize
+}
+
 impl ServiceSlot<'_> {
     /// Frees the slot once a response of `byte_count` bytes is paid for. Send the response first.
     pub async fn charge_response(self, byte_count: usize) {
@@ -193,6 +208,13 @@ mod tests {
         assert!((160..=166).contains(&(modest_count + greedy_count)));
         assert!(modest_count.abs_diff(greedy_count) <= 2);
         assert!(refusal_count > 0);
+    }
+
+    #[test]
+    fn state_costs_less_the_lower_the_load_is() {
+        let costs =
+            [0, 60_000, 120_000, 720_000].map(|count| discount_state_bytes(1_000, count, 4));
+        assert_eq!(costs, [250, 400, 1_000, 1_000]);
     }
 
     #[test]
