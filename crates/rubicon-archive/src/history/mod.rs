@@ -420,7 +420,7 @@ impl<A: Application> History<A> {
                 }
                 Round::Pruned { .. } => match read_archive().await {
                     Ok(Some(value)) => break (value, true),
-                    Ok(None) => {}
+                    Ok(None) => self.0.peers.probe_replicas().await,
                     Err(error) => {
                         error.report_failure();
                         runtime.sleep(FAILURE_DELAY).await;

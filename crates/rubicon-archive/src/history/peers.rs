@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use borsh::BorshDeserialize;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_consensus::{RecoveryReviewer, RecoveryVerdict};
 use rubicon_fetch::Fetcher;
@@ -56,6 +57,7 @@ pub(super) struct Peers {
     verifier: FinalityVerifier,
     pub start_filter: Arc<StartFilter>,
     health: Mutex<BTreeMap<NodeId, PeerHealth>>,
+    next_probe_at_us: Mutex<MonotonicUs>,
 }
 
 impl Peers {
@@ -68,6 +70,7 @@ impl Peers {
             network,
             verifier,
             health: Mutex::default(),
+            next_probe_at_us: Mutex::default(),
         }
     }
 
@@ -89,16 +92,42 @@ impl Peers {
         self.rank_replicas(&topology, Vec::new(), voters, others)
     }
 
-    /// The collator or verifier that has failed least recently.
-    pub fn select_any_replica(&self) -> Option<NodeId> {
+    fn list_all_replicas(&self) -> Vec<NodeId> {
         let topology = self.network.get_topology();
         let nodes = (topology.iter_all())
             .filter(|(_, entry, _)| {
                 matches!(entry.role, Role::Collator { .. } | Role::Verifier { .. })
             })
             .map(|(node, ..)| node);
-        let ranked = self.rank_replicas(&topology, Vec::new(), Vec::new(), nodes.collect());
-        ranked.nodes.first().copied()
+        self.rank_replicas(&topology, Vec::new(), Vec::new(), nodes.collect())
+            .nodes
+    }
+
+    /// The collator or verifier that has failed least recently.
+    pub fn select_any_replica(&self) -> Option<NodeId> {
+        self.list_all_replicas().first().copied()
+    }
+
+    /// Records a failure of each replica that does not answer, unless that was done recently. While a
+    /// search waits for one stopped replica, the loss timeouts of the others then run too.
+    pub async fn probe_replicas(&self) {
+        let now_us = self.runtime.monotonic_us();
+        {
+            let mut next_probe_at_us = self.next_probe_at_us.lock();
+            if now_us < *next_probe_at_us {
+                return;
+            }
+            *next_probe_at_us = now_us + MAX_FAILURE_INTERVAL.as_micros() as u64 / 2;
+        }
+        let probe = |peer| async move {
+            let request = HistoryRequest::EpochStarts;
+            let response =
+                self.exchange_messages::<Vec<ApprovedEpochStart>>(peer, &request, REQUEST_TIMEOUT);
+            if response.await.is_none() {
+                self.record_failure(peer);
+            }
+        };
+        join_all(self.list_all_replicas().into_iter().map(probe)).await;
     }
 
     /// Collators come first, the standby before the owner, because verifiers are the busier ones.
