@@ -50,13 +50,16 @@ pub(crate) fn start(
 
 impl Router {
     /// A message to a full mailbox is dropped, so that one shard cannot delay the others. Owners
-    /// repeat their proposals, and replicas fetch missing batches.
+    /// repeat their proposals, and replicas fetch missing batches. Only the owner's proposals may fill
+    /// more than half of a mailbox.
     fn route_channel(self: &Arc<Self>, channel: Channel, parse: Parser) {
         let (mut inbox, router) = (self.process.network.register(channel), self.clone());
         self.process.runtime.spawn("router", async move {
             while let Some((origin, bytes)) = inbox.recv().await {
                 if let Some((shard, message)) = parse(&router, origin, bytes)
                     && let Some(mailbox) = router.find_mailbox(shard)
+                    && (2 * mailbox.capacity() > mailbox.max_capacity()
+                        || !router.is_standby_proposal(shard, &message))
                     && mailbox.try_send(message).is_ok()
                 {
                     continue;
@@ -65,6 +68,12 @@ impl Router {
                 tracing::debug!(origin = origin.0, ?channel, "ignored a message");
             }
         });
+    }
+
+    fn is_standby_proposal(&self, shard: ShardId, message: &Message) -> bool {
+        let owner = self.process.master.get_state().shards[shard.index()].owner;
+        let collators = &self.process.peers.get_holders(shard).collators;
+        matches!(message, Message::Proposal { origin, .. } if !collators.contains(&(*origin, owner)))
     }
 
     fn find_mailbox(&self, shard: ShardId) -> Option<Arc<mpsc::Sender<Message>>> {
