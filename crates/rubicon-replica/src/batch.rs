@@ -94,16 +94,18 @@ impl BatchCodec {
         &self,
         bytes: Bytes,
     ) -> Result<Arc<Batch<A>>, DecodeError> {
-        self.decode_streamed_batch(bytes, Delivery::default())
+        self.decode_hashed_batch(Hash::of(&bytes), bytes, Delivery::default())
     }
 
-    pub(crate) fn decode_streamed_batch<A: Application>(
+    /// `hash` must be that of `bytes`.
+    pub(crate) fn decode_hashed_batch<A: Application>(
         &self,
+        hash: Hash,
         bytes: Bytes,
         delivery: Delivery,
     ) -> Result<Arc<Batch<A>>, DecodeError> {
         let externals = A::decode_externals(&self.chain_id, self.expand_batch::<A>(&bytes)?)?;
-        Ok(Batch::new(bytes, externals, delivery))
+        Ok(Batch::new(hash, bytes, externals, delivery))
     }
 
     pub(crate) fn decode_batches<A: Application>(
@@ -130,7 +132,7 @@ impl BatchCodec {
         let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
         let sender_indexes = self.directory.read().find_indexes(&senders);
         let bytes = A::compress_batch(&externals, &sender_indexes);
-        Batch::new(bytes, externals, Delivery::default())
+        Batch::new(Hash::of(&bytes), bytes, externals, Delivery::default())
     }
 
     /// Encodes `externals` as the fewest batches within the limits.
@@ -156,9 +158,14 @@ impl BatchCodec {
 }
 
 impl<A: Application> Batch<A> {
-    pub fn new(bytes: Bytes, externals: Vec<ExternalOf<A>>, delivery: Delivery) -> Arc<Self> {
+    pub fn new(
+        hash: Hash,
+        bytes: Bytes,
+        externals: Vec<ExternalOf<A>>,
+        delivery: Delivery,
+    ) -> Arc<Self> {
         Arc::new(Self {
-            hash: Hash::of(&bytes),
+            hash,
             bytes,
             expanded_bytes: externals
                 .iter()

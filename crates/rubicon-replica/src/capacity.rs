@@ -3,25 +3,33 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use rubicon_network::{Channel, Network};
-use rubicon_runtime::{Priority, Runtime};
+use rubicon_runtime::Runtime;
 use rubicon_shard::window::{Allocator, Grant, GrantAnnouncer, GrantTable, Meter, Size};
 use rubicon_types::{NodeId, Placement, Role, ShardId, TICK_MS, decode, encode};
+use tokio::sync::oneshot;
 
-use crate::config::ReplicaConfig;
+use crate::{
+    config::ReplicaConfig,
+    job_queue::{JobClass, JobQueue},
+};
 
 /// How often the grant is recomputed, besides at each batch.
 const UPDATE_INTERVAL: Duration = Duration::from_millis(100);
 /// When in the tick a grant is refreshed: after master consensus, and before the last flushes.
 const REFRESH_OFFSET_MS: u64 = 400;
 
+/// Hands a job to the runtime.
+type JobStart = Box<dyn FnOnce(&Arc<Capacity>) + Send>;
+
 pub(crate) struct Capacity {
     runtime: Runtime,
     network: Network,
     is_verifier: bool,
     meter: Mutex<Meter>,
+    jobs: Mutex<JobQueue<JobStart>>,
     allocation: Mutex<Allocation>,
     /// On a collator: the grants of the verifiers.
     received_grants: Mutex<GrantTable>,
@@ -50,6 +58,7 @@ impl Capacity {
                 thread_count,
                 thread_count as u64 * runtime.nominal_work_per_ms(),
             )),
+            jobs: Mutex::new(JobQueue::new(runtime.thread_count())),
             allocation: Mutex::default(),
             received_grants: Mutex::default(),
         });
@@ -117,17 +126,33 @@ impl Capacity {
         }
     }
 
-    /// Runs and meters `job`, which returns its output and its work.
+    /// Runs and meters `job`, which returns its output and its work. It runs even if the future is dropped.
     pub fn compute<T: Send + 'static>(
         self: &Arc<Self>,
-        priority: Priority,
+        class: JobClass,
         job: impl FnOnce() -> (T, u64) + Send + 'static,
     ) -> BoxFuture<'static, T> {
         self.meter.lock().start_job(self.runtime.monotonic_us());
-        let capacity = self.clone();
-        self.runtime.compute_work(priority, job, move |work| {
-            (capacity.meter.lock()).finish_job(capacity.runtime.monotonic_us(), work)
-        })
+        let (sender, receiver) = oneshot::channel();
+        let start = move |capacity: &Arc<Self>| {
+            let (runtime, capacity) = (&capacity.runtime, capacity.clone());
+            let on_finish = move |work| capacity.finish_job(class, work);
+            let _ = sender.send(runtime.compute_work(class.get_priority(), job, on_finish));
+        };
+        (self.jobs.lock()).push_job(self.runtime.now_ms(), class, Box::new(start));
+        self.start_jobs();
+        (receiver.then(|output| output.expect("every queued job starts"))).boxed()
+    }
+
+    fn finish_job(self: &Arc<Self>, class: JobClass, work: u64) {
+        (self.meter.lock()).finish_job(self.runtime.monotonic_us(), work);
+        self.jobs.lock().finish_job(class);
+        self.start_jobs();
+    }
+
+    fn start_jobs(self: &Arc<Self>) {
+        let pop_job = || self.jobs.lock().pop_job();
+        std::iter::from_fn(pop_job).for_each(|start| start(self));
     }
 
     /// Counts externals of `size`, which may be zero, toward the block of `shard` at `chain_time_ms`.

@@ -12,7 +12,11 @@ use rubicon_types::Header;
 use tokio::sync::{RwLock, watch};
 
 use crate::{
-    batch::Batch, block_cache::FinalBlock, blocks::BlockStore, inbound::Inbound,
+    batch::Batch,
+    block_cache::FinalBlock,
+    blocks::BlockStore,
+    inbound::Inbound,
+    job_queue::{JobClass, Stage},
     prepared_block::PreparedBlock,
 };
 
@@ -98,6 +102,11 @@ impl<A: Application> SharedChain<A> {
         job: BuildJob<Batch<A>>,
     ) -> Result<Option<Arc<Header>>, BuildError> {
         let (shared, mut guard) = (self.clone(), self.lock.clone().write_owned().await);
+        let class = JobClass::for_block(
+            self.blocks.get_priority(),
+            job.chain_time_ms,
+            Stage::Execute,
+        );
         let build = move || {
             let mut work = 0;
             (
@@ -105,9 +114,7 @@ impl<A: Application> SharedChain<A> {
                 work,
             )
         };
-        (self.blocks.process.capacity)
-            .compute(self.blocks.get_priority(), build)
-            .await
+        self.blocks.process.capacity.compute(class, build).await
     }
 
     fn execute_job(

@@ -13,13 +13,14 @@ use rubicon_engine::Application;
 use rubicon_master::{MasterState, OwnerEvent, OwnerFault, Readiness, Vote};
 use rubicon_network::Channel;
 use rubicon_shard::{
-    Action, BatchUse, Event, InboundView, MachineStatus, Proposal, ShardMachine, window::Size,
+    Action, Event, InboundView, MachineStatus, Proposal, ShardMachine, window::Size,
 };
 use rubicon_types::{Hash, Header, MonotonicMs, NodeId, encode};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
-    batch::{Batch, Delivery, MAX_BATCH_BYTES},
+    batch::{Batch, Delivery},
+    batch_decoder::{BatchDecoder, CheckedBatch, ReceivedBatch},
     chain::SharedChain,
     committee_probe::probe_committee,
     context::{sync_log, wait_for_disk},
@@ -71,6 +72,7 @@ pub(crate) struct Driver<A: Application> {
     process: Arc<Process>,
     snapshots: Arc<Snapshots<A>>,
     checks: Arc<SignatureChecks<A>>,
+    decoder: BatchDecoder<A>,
     /// Present while this process owns the shard.
     pub mempool: watch::Sender<Option<Arc<SharedMempool<A>>>>,
     mailbox: mpsc::Receiver<Message>,
@@ -109,6 +111,7 @@ impl<A: Application> Driver<A> {
             inbound_view: snapshots.chain.inbound.watch_view(),
             catch_up: process.backlog.watch_catch_up(),
             mempool: watch::Sender::default(),
+            decoder: BatchDecoder::new(snapshots.chain.clone()),
             jobs: FuturesUnordered::new(),
             timer: None,
             failover_votes: FailoverVotes::default(),
@@ -127,6 +130,7 @@ impl<A: Application> Driver<A> {
         self.master_state.mark_changed();
         let mut status = MachineStatus::default();
         loop {
+            self.advance_decoder();
             while let Some(action) = self.machine.poll_action() {
                 self.start_action(action);
             }
@@ -201,27 +205,26 @@ impl<A: Application> Driver<A> {
         );
         let timer = OptionFuture::from(self.timer.as_mut().map(|(_, sleep)| sleep));
         tokio::select! {
-                    biased;
-        Ok(()) = self.master_state.changed() => self.handle_master_state(),
-                    Ok(()) = self.proposed_height.changed(), if mempool.is_some() => {
-                        let height = *self.proposed_height.borrow();
-                        self.handle_event(Event::MasterProposed(height));
-                    }
-                    Ok(()) = self.catch_up.changed() => {
-                        let is_catching_up = *self.catch_up.borrow();
-                        self.handle_event(Event::CatchUpChanged(is_catching_up));
-                    }
-                    Some(event) = self.jobs.next() => self.handle_event(event),
-                    Some(message) = self.mailbox.recv() => self.handle_message(message),
-                    Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
-                    Some(()) = flush_request => self.handle_event(Event::ExternalsReady),
-                    Some(()) = timer => {
-                        self.timer = None;
-                        self.handle_event(Event::Timeout);
-                    }
-                    // The process is ending.
-                    else => std::future::pending().await,
-                }
+            biased;
+            Ok(()) = self.master_state.changed() => self.handle_master_state(),
+            Ok(()) = self.proposed_height.changed(), if mempool.is_some() => {
+                let height = *self.proposed_height.borrow();
+                self.handle_event(Event::MasterProposed(height));
+            }
+            Ok(()) = self.catch_up.changed() => {
+                let is_catching_up = *self.catch_up.borrow();
+                self.handle_event(Event::CatchUpChanged(is_catching_up));
+            }
+            Some(event) = self.jobs.next() => self.handle_event(event),
+            batch = self.decoder.wait_for_batch() => self.handle_checked_batch(batch),
+            Some(message) = self.mailbox.recv() => self.handle_message(message),
+            Ok(()) = self.inbound_view.changed(), if self.machine.is_waiting_for_inbound() => self.inbound_view.mark_changed(),
+            Some(()) = flush_request => self.handle_event(Event::ExternalsReady),
+            Some(()) = timer => {
+                self.timer = None;
+                self.handle_event(Event::Timeout);
+            }
+        }
     }
 
     fn handle_event(&mut self, event: Event<Batch<A>>) {
@@ -261,77 +264,50 @@ impl<A: Application> Driver<A> {
                 hints,
                 batch,
             } => {
-                let (shard, chain_time_ms) = (proposal.shard, proposal.chain_time_ms);
+                let (shard, tick_ms) = (proposal.shard, proposal.chain_time_ms);
                 let listed_hash =
                     (proposal.batch_hashes.last().copied()).filter(|_| !batch.is_empty());
                 self.handle_event(Event::ProposalReceived(origin, proposal));
-                let delivery = Delivery {
-                    hints,
-                    tick_ms: chain_time_ms,
-                };
-                let size =
-                    listed_hash.and_then(|hash| self.handle_batch(origin, hash, batch, delivery));
-                if self.process.is_verifier() && self.machine.accepts_batches_from(origin) {
-                    (self.process.capacity).record_externals(
-                        shard,
-                        chain_time_ms,
-                        size.unwrap_or_default(),
-                    );
+                if let Some(hash) = listed_hash
+                    && self.machine.get_batch_use(origin, hash).is_some()
+                {
+                    self.decoder.push_batch(ReceivedBatch {
+                        origin,
+                        hash,
+                        bytes: batch,
+                        delivery: Delivery { hints, tick_ms },
+                    });
+                } else if self.process.is_verifier() && self.machine.accepts_batches_from(origin) {
+                    (self.process.capacity).record_externals(shard, tick_ms, Size::default());
                 }
             }
             Message::Support(event) => self.handle_event(Event::SupportChanged(event)),
         }
     }
 
-    /// Handles the attachment of a proposal that lists `hash`. The network authenticates only the
-    /// proposal and the hints. Returns the batch's size if it was decoded.
-    fn handle_batch(
-        &mut self,
-        origin: NodeId,
-        hash: Hash,
-        bytes: Bytes,
-        delivery: Delivery,
-    ) -> Option<Size> {
-        let batch_use = self.machine.get_batch_use(origin, hash)?;
-        let (chain, now_ms) = (
-            &self.snapshots.chain,
-            self.process.read_clocks().monotonic_ms,
-        );
-        let max_block_bytes = chain.blocks.get_max_external_bytes();
-        let quota = &chain.blocks.batch_quota;
-        let charge_bytes = |byte_count| {
-            quota
-                .lock()
-                .charge_bytes(now_ms, byte_count, max_block_bytes)
-        };
-        if !charge_bytes(bytes.len()) {
-            return None;
-        }
-        if batch_use == BatchUse::Store {
-            if Hash::of(&bytes) == hash {
-                self.store_batch(hash, &bytes);
+    fn handle_checked_batch(&mut self, batch: Option<CheckedBatch<A>>) {
+        match batch {
+            Some(CheckedBatch::Decoded(batch, size)) => {
+                let (process, shard) = (&self.process, &self.snapshots.chain.blocks);
+                let (now_ms, capacity) = (process.runtime.monotonic_ms(), &process.capacity);
+                let granted_work = capacity.get_grant().external_work;
+                (shard.batch_quota.lock()).charge_work(now_ms, size.total_work, granted_work);
+                if process.is_verifier() {
+                    capacity.record_externals(shard.id, batch.delivery.tick_ms, size);
+                }
+                self.handle_event(Event::BatchReceived(batch));
             }
-            return None;
+            Some(CheckedBatch::Encoded(hash, bytes)) => self.store_batch(hash, &bytes),
+            None => {}
         }
-        let batch = chain
-            .blocks
-            .codec
-            .decode_streamed_batch(bytes, delivery)
-            .ok();
-        let Some(batch) = batch.filter(|batch| batch.hash == hash) else {
-            // No candidate counts an invalid batch, which may have expanded to this size.
-            charge_bytes(MAX_BATCH_BYTES);
-            return None;
-        };
-        let size: Size = (batch.externals.iter())
-            .map(chain.create_external_meter())
-            .sum();
-        let granted_work = self.process.capacity.get_grant().external_work;
-        quota
-            .lock()
-            .charge_work(now_ms, size.total_work, granted_work);
-        self.handle_event(Event::BatchReceived(batch));
-        Some(size)
+    }
+
+    /// Starts the next decode. Once there is none, the machine may fetch what it still lacks.
+    fn advance_decoder(&mut self) {
+        (self.decoder).start_job(|origin, hash| self.machine.get_batch_use(origin, hash));
+        for id in self.decoder.take_deferred_fetches() {
+            self.handle_event(Event::BatchesFetched(id, Vec::new()));
+        }
     }
 
     /// The collator index of the shard's owner.
@@ -406,6 +382,7 @@ impl<A: Application> Driver<A> {
                 let blocks = fetch::list_final_blocks(&chain.blocks, final_height, master_heights);
                 Event::FinalBlocksListed(blocks.await.unwrap_or_default())
             }),
+            Action::FetchBatches { id, hashes, .. } if self.decoder.defer_fetch(id, &hashes) => {}
             Action::FetchBatches { id, owner, hashes } => self.start_job(|chain| async move {
                 let batches = fetch::fetch_batches(&chain.blocks, owner, &hashes).await;
                 Event::BatchesFetched(id, batches.unwrap_or_default())

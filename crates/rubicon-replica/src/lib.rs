@@ -5,7 +5,7 @@
 //!
 //! | Module | Task |
 //! |---|---|
-//! | `driver` | Runs the state machine, and its actions in `chain`, `fetch`, `signatures`, `state_sync` and `recovery` |
+//! | `driver` | Runs the state machine, and its actions in `batch_decoder`, `chain`, `fetch`, `signatures`, `state_sync` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
 //! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
 //!
@@ -22,6 +22,7 @@ mod archive_provider;
 mod backlog;
 mod batch;
 mod batch_collection;
+mod batch_decoder;
 mod block_cache;
 mod block_download;
 mod blocks;
@@ -41,6 +42,7 @@ mod handle;
 mod holders;
 mod inbound;
 mod intake;
+mod job_queue;
 mod master_blocks;
 mod mempool;
 mod offline;

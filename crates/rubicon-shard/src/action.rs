@@ -100,6 +100,8 @@ pub enum Action<B> {
 /// A run of consecutive inputs of one block.
 #[derive(Debug)]
 pub struct BuildJob<B> {
+    /// The block's tick.
+    pub chain_time_ms: u64,
     /// If present, the job first replaces the open block by a new one.
     pub start: Option<BlockStart>,
     /// The inputs. The job ends at the first one that fails.

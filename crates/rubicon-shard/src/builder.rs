@@ -176,6 +176,7 @@ impl Builder {
             inputs,
         });
         Some(BuildJob {
+            chain_time_ms,
             start,
             steps,
             is_last,

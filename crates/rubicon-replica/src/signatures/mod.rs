@@ -16,7 +16,11 @@ use rubicon_runtime::{Priority, Runtime};
 use rubicon_shard::window::SIGNATURE_WORK;
 use rubicon_types::{MonotonicMs, TICK_MS};
 
-use crate::{batch::Batch, capacity::Capacity};
+use crate::{
+    batch::Batch,
+    capacity::Capacity,
+    job_queue::{JobClass, Stage},
+};
 use job::{IsolatedOwners, verify_batches};
 use schedule::{Schedule, Step};
 
@@ -110,7 +114,11 @@ impl<A: Application> CheckQueue<A> {
     fn start_step(self: Arc<Self>, step: Step, now_ms: MonotonicMs) {
         match step {
             Step::SubmitJob => {
-                drop((self.capacity.clone()).compute(self.priority, move || ((), self.run_job())))
+                let class = match self.priority {
+                    Priority::Critical => JobClass::Block(0, Stage::Execute),
+                    _ => JobClass::Precheck,
+                };
+                drop((self.capacity.clone()).compute(class, move || ((), self.run_job())))
             }
             Step::SetTimer(at_ms) => self.runtime.clone().spawn("signature_timer", async move {
                 let delay = Duration::from_millis(at_ms - now_ms);

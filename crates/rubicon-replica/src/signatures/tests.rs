@@ -42,7 +42,12 @@ fn create_batch(length: usize, is_forged: bool) -> TestBatch {
     }
     let hints = PaymentsApplication::compute_signature_hints(&payments);
     assert_eq!(hints.len(), length / 4 * 32);
-    Batch::new(Bytes::new(), payments, Delivery { hints, tick_ms: 0 })
+    Batch::new(
+        Hash::ZERO,
+        Bytes::new(),
+        payments,
+        Delivery { hints, tick_ms: 0 },
+    )
 }
 
 fn get_verdict(batch: &TestBatch) -> Option<bool> {
@@ -89,7 +94,7 @@ fn false_hints_change_no_verdict_and_isolate_no_owner() {
             let payments = create_batch(70, is_forged).externals.clone();
             (
                 0,
-                Batch::<PaymentsApplication>::new(Bytes::new(), payments, delivery),
+                Batch::<PaymentsApplication>::new(Hash::ZERO, Bytes::new(), payments, delivery),
             )
         };
         let (valid, forged) = ([false; 2].map(create_entry), [create_entry(true)]);
@@ -170,7 +175,10 @@ fn forging_owner_makes_the_others_be_checked_twice_only_once_per_isolation() {
         let create_entry = |owner| {
             let template = &templates[usize::from(owner == FORGER)];
             let (payments, delivery) = (template.externals.clone(), template.delivery.clone());
-            (owner, Batch::new(Bytes::new(), payments, delivery))
+            (
+                owner,
+                Batch::new(Hash::ZERO, Bytes::new(), payments, delivery),
+            )
         };
         let batches = Vec::from_iter((0..64).map(create_entry));
         (batches.iter()).for_each(|(owner, batch)| schedule.push_batch(now_ms, 300, *owner, batch));
