@@ -9,6 +9,8 @@ use rubicon_types::{MonotonicMs, TICK_MS};
 const TARGET_BUSY_MS: u64 = TICK_MS * 4 / 5;
 /// A batch that waits longer than this shows that the link is full.
 const MAX_WAIT_MS: u64 = TICK_MS / 3;
+/// A batch that waits at most this long cannot lower the measured rate.
+const MAX_HARMLESS_WAIT_MS: u64 = MAX_WAIT_MS / 4;
 /// The time constant with which measurements are forgotten.
 const MEMORY_MS: f64 = 2_000.0;
 /// The limit stays in force while the link is busier than this, and for [`LIMIT_DURATION_MS`] longer.
@@ -29,8 +31,13 @@ impl UplinkMeter {
     pub fn record_batch(&mut self, queued_at_ms: MonotonicMs, sent_at_ms: MonotonicMs, work: u64) {
         let decay = MEMORY_MS / (MEMORY_MS + sent_at_ms.saturating_sub(self.sent_at_ms) as f64);
         let busy_ms = sent_at_ms.saturating_sub(queued_at_ms.max(self.sent_at_ms));
+        // A small batch takes mostly fixed costs. If it lowered the rate, the next ones would be smaller still.
+        let busy_ms = match sent_at_ms <= queued_at_ms + MAX_HARMLESS_WAIT_MS && self.work > 0.0 {
+            true => (busy_ms as f64).min(work as f64 * self.busy_ms / self.work),
+            false => busy_ms as f64,
+        };
         self.work = self.work * decay + work as f64;
-        self.busy_ms = self.busy_ms * decay + busy_ms as f64;
+        self.busy_ms = self.busy_ms * decay + busy_ms;
         self.sent_at_ms = self.sent_at_ms.max(sent_at_ms);
         let is_busy =
             sent_at_ms < self.limiting_until_ms && self.busy_ms > MIN_UTILIZATION * MEMORY_MS;
@@ -50,7 +57,9 @@ impl UplinkMeter {
         let busy_ms =
             self.busy_ms + now_ms.saturating_sub(queued_at_ms.max(self.sent_at_ms)) as f64;
         let available_ms = TARGET_BUSY_MS.saturating_sub(excess_wait_ms);
-        (self.work / busy_ms.max(1.0) * available_ms as f64) as u64
+        // A limit below one external would never be measured again, so it grows while nothing is sent.
+        let idle_ticks = (queued_at_ms.saturating_sub(self.sent_at_ms) / TICK_MS).max(1);
+        (self.work / busy_ms.max(1.0) * (available_ms * idle_ticks) as f64) as u64
     }
 }
 
@@ -78,6 +87,21 @@ mod tests {
         let limits = [None, Some(at_ms(700)), Some(at_ms(0))]
             .map(|queued_at_ms| meter.get_limit(at_ms(1_000), queued_at_ms));
         assert_eq!(limits, [4_800, 3_800, 0]);
+    }
+
+    #[test]
+    fn limit_does_not_collapse_with_small_batches_or_stay_below_one_external() {
+        let mut meter = UplinkMeter::default();
+        meter.record_batch(at_ms(0), at_ms(1_000), 1_000);
+        for start_ms in (1_200..4_000).step_by(200) {
+            meter.record_batch(at_ms(start_ms), at_ms(start_ms + 40), 1);
+        }
+        let limits =
+            [4_000, 4_000 + 3 * TICK_MS].map(|now_ms| meter.get_limit(at_ms(now_ms), None));
+        assert!(
+            (479..=480).contains(&limits[0]) && limits[1] >= 3 * limits[0],
+            "{limits:?}"
+        );
     }
 
     #[test]
