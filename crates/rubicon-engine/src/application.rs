@@ -105,6 +105,12 @@ pub trait Application: Clone + Send + Sync + 'static {
         Ok(batch.clone())
     }
 
+    /// The number of account addresses with which the result of [`compress_batch`](Self::compress_batch)
+    /// ends. They may be in any shard. The network sends their indexes instead, where it can.
+    fn count_batch_addresses(_batch: &[u8]) -> usize {
+        0
+    }
+
     /// Encodes `slice`, which is part of the diff of `_block`, for the network. Returns `None` only
     /// for a message that the executor never emits.
     fn compress_slice(_block: &Block<Self::Executor>, slice: &Slice) -> Option<Bytes> {

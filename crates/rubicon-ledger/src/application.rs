@@ -74,6 +74,10 @@ impl Application for PaymentsApplication {
         codec::batch::expand_batch(batch, senders, max_bytes)
     }
 
+    fn count_batch_addresses(batch: &[u8]) -> usize {
+        codec::batch::count_batch_addresses(batch)
+    }
+
     fn compress_slice(block: &PaymentsBlock, slice: &Slice) -> Option<Bytes> {
         codec::slice::compress_slice(block, slice)
     }

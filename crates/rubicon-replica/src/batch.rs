@@ -9,7 +9,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use rubicon_engine::{AccountDirectory, Application, Executor, ExternalOf, ShardState};
 use rubicon_shard::BatchSummary;
-use rubicon_types::{DecodeError, Hash};
+use rubicon_types::{Address, DecodeError, Hash};
 use tokio::sync::SetOnce;
 
 /// The maximum number of payments in a batch.
@@ -71,6 +71,16 @@ impl BatchCodec {
         self.directory.write().add_accounts(state);
     }
 
+    /// See [`AccountDirectory::find_indexes`].
+    pub(crate) fn find_indexes(&self, addresses: &[Address]) -> Vec<Option<u32>> {
+        self.directory.read().find_indexes(addresses)
+    }
+
+    /// See [`AccountDirectory::get_addresses`].
+    pub(crate) fn get_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
+        self.directory.read().get_addresses(indexes)
+    }
+
     /// Restores the concatenated externals of the untrusted `batch`.
     pub(crate) fn expand_batch<A: Application>(&self, batch: &Bytes) -> Result<Bytes, DecodeError> {
         let check_size = |byte_count: usize, limit: usize| match byte_count <= limit {
@@ -81,7 +91,7 @@ impl BatchCodec {
         };
         check_size(batch.len(), MAX_BATCH_BYTES)?;
         let indexes = A::list_batch_accounts(batch)?;
-        let addresses = (self.directory.read().get_addresses(&indexes))
+        let addresses = (self.get_addresses(&indexes))
             .ok_or_else(|| DecodeError("batch names an account that is not final here".into()))?;
         let expanded = A::expand_batch(batch, &addresses, MAX_BATCH_BYTES)?;
         check_size(expanded.len(), MAX_BATCH_BYTES)?;
@@ -130,8 +140,7 @@ impl BatchCodec {
         };
         let externals: Vec<_> = externals.iter().map(move_external).collect();
         let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
-        let sender_indexes = self.directory.read().find_indexes(&senders);
-        let bytes = A::compress_batch(&externals, &sender_indexes);
+        let bytes = A::compress_batch(&externals, &self.find_indexes(&senders));
         Batch::new(Hash::of(&bytes), bytes, externals, Delivery::default())
     }
 
@@ -223,10 +232,12 @@ mod tests {
             result.err().expect("the batch is invalid").0
         };
         assert_eq!(
-            get_error(vec![0x84, 0, 0x80, 0]),
-            "batch has 4 bytes; the limit is 0"
+            get_error(vec![0x84, 0, 0, 0, 0]),
+            "batch has 5 bytes; the limit is 0"
         );
         assert!(get_error(payments.repeat(2000)).ends_with("the limit is 1048576"));
-        assert!(get_error([&[0x84, 1, 0], &payments[..]].concat()).ends_with("not final here"));
+        assert!(
+            get_error([&[0x84, 0, 1, 1, 0, 1], &payments[..]].concat()).ends_with("not final here")
+        );
     }
 }

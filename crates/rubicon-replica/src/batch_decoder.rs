@@ -8,13 +8,18 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use rubicon_engine::Application;
+use rubicon_network::Channel;
 use rubicon_shard::{BatchUse, ProposalId, window::Size};
 use rubicon_types::{Hash, NodeId};
 
 use crate::{
     batch::{Batch, Delivery, MAX_BATCH_BYTES},
+    blocks::BlockStore,
     chain::SharedChain,
+    context::{ShardMap, ShardMapWatch},
+    indexed_batches::restore_indexed_batch,
     job_queue::{JobClass, Stage},
+    protocol::BatchForm,
 };
 
 /// Further batches are dropped, and fetched if a block needs them.
@@ -25,6 +30,7 @@ pub(crate) struct ReceivedBatch {
     pub origin: NodeId,
     /// The last hash of the proposal.
     pub hash: Hash,
+    pub form: BatchForm,
     pub bytes: Bytes,
     pub delivery: Delivery,
 }
@@ -38,6 +44,8 @@ pub(crate) enum CheckedBatch<A: Application> {
 
 pub(crate) struct BatchDecoder<A: Application> {
     chain: Arc<SharedChain<A>>,
+    /// The process's shards, which resolve an indexed batch.
+    shards: ShardMapWatch<BlockStore<A>>,
     queue: VecDeque<ReceivedBatch>,
     /// The running job, with its batch's hash. It gives `None` for an invalid batch.
     job: Option<(Hash, BoxFuture<'static, Option<CheckedBatch<A>>>)>,
@@ -46,9 +54,10 @@ pub(crate) struct BatchDecoder<A: Application> {
 }
 
 impl<A: Application> BatchDecoder<A> {
-    pub fn new(chain: Arc<SharedChain<A>>) -> Self {
+    pub fn new(chain: Arc<SharedChain<A>>, shards: ShardMapWatch<BlockStore<A>>) -> Self {
         Self {
             chain,
+            shards,
             queue: VecDeque::new(),
             job: None,
             deferred_fetches: Vec::new(),
@@ -57,18 +66,11 @@ impl<A: Application> BatchDecoder<A> {
 
     /// Queues `batch` if it is within the shard's quota.
     pub fn push_batch(&mut self, batch: ReceivedBatch) {
-        if self.charge_bytes(batch.bytes.len()) && self.queue.len() < MAX_QUEUED_BATCHES {
+        if charge_bytes(&self.chain.blocks, batch.bytes.len())
+            && self.queue.len() < MAX_QUEUED_BATCHES
+        {
             self.queue.push_back(batch);
         }
-    }
-
-    fn charge_bytes(&self, byte_count: usize) -> bool {
-        let shard = &self.chain.blocks;
-        let (now_ms, max_block_bytes) = (
-            shard.process.runtime.monotonic_ms(),
-            shard.get_max_external_bytes(),
-        );
-        (shard.batch_quota.lock()).charge_bytes(now_ms, byte_count, max_block_bytes)
     }
 
     /// Starts the oldest batch that still has a use, unless a job is running.
@@ -78,14 +80,15 @@ impl<A: Application> BatchDecoder<A> {
         {
             // Invalid batches may have used up the quota since this one was queued.
             let Some(batch_use) =
-                get_use(batch.origin, batch.hash).filter(|_| self.charge_bytes(0))
+                get_use(batch.origin, batch.hash).filter(|_| charge_bytes(&self.chain.blocks, 0))
             else {
                 continue;
             };
             let (chain, shard, hash) = (self.chain.clone(), &self.chain.blocks, batch.hash);
             let class =
                 JobClass::for_block(shard.get_priority(), batch.delivery.tick_ms, Stage::Decode);
-            let job = move || (check_batch(&chain, batch, batch_use), 0);
+            let shards = self.shards.borrow().clone();
+            let job = move || (check_batch(&chain, &shards, batch, batch_use), 0);
             self.job = Some((hash, shard.process.capacity.compute(class, job)));
         }
     }
@@ -99,7 +102,7 @@ impl<A: Application> BatchDecoder<A> {
         self.job = None;
         if batch.is_none() {
             // No candidate counts an invalid batch, which may have expanded to this size.
-            self.charge_bytes(MAX_BATCH_BYTES);
+            charge_bytes(&self.chain.blocks, MAX_BATCH_BYTES);
         }
         batch
     }
@@ -122,15 +125,47 @@ impl<A: Application> BatchDecoder<A> {
     }
 }
 
+/// Returns whether `shard` is still within its quota.
+fn charge_bytes(shard: &BlockStore<impl Application>, byte_count: usize) -> bool {
+    let (now_ms, max_block_bytes) = (
+        shard.process.runtime.monotonic_ms(),
+        shard.get_max_external_bytes(),
+    );
+    (shard.batch_quota.lock()).charge_bytes(now_ms, byte_count, max_block_bytes)
+}
+
+/// Returns the stored form of `received`, if it has its hash.
+fn restore_batch<A: Application>(
+    shard: &BlockStore<A>,
+    shards: &ShardMap<BlockStore<A>>,
+    received: &ReceivedBatch,
+) -> Option<Bytes> {
+    let (process, has_hash) = (&shard.process, |bytes: &Bytes| {
+        Hash::of(bytes) == received.hash
+    });
+    if received.form == BatchForm::Stored {
+        return Some(received.bytes.clone()).filter(has_hash);
+    }
+    let restored = restore_indexed_batch(shards, process.genesis.shard_count(), &received.bytes);
+    let Some(bytes) = restored.filter(has_hash) else {
+        metrics::counter!("rubicon_index_failures_total").increment(1);
+        (process.network).send(received.origin, Channel::IndexFailure, Bytes::new());
+        return None;
+    };
+    charge_bytes(shard, bytes.len().saturating_sub(received.bytes.len()));
+    Some(bytes)
+}
+
 fn check_batch<A: Application>(
     chain: &SharedChain<A>,
+    shards: &ShardMap<BlockStore<A>>,
     received: ReceivedBatch,
     batch_use: BatchUse,
 ) -> Option<CheckedBatch<A>> {
-    let (hash, bytes) = (received.hash, received.bytes);
-    if Hash::of(&bytes) != hash {
-        return None;
-    }
+    let (hash, bytes) = (
+        received.hash,
+        restore_batch(&chain.blocks, shards, &received)?,
+    );
     if batch_use == BatchUse::Store {
         return Some(CheckedBatch::Encoded(hash, bytes));
     }

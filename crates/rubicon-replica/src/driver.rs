@@ -27,9 +27,10 @@ use crate::{
     failover::{self, FailoverVotes},
     fetch,
     holders::create_shard_config,
+    indexed_batches::BatchSender,
     mempool::SharedMempool,
     process::Process,
-    protocol::{Probe, encode_batch_header},
+    protocol::{BatchAttachment, Probe},
     recovery,
     shard_log::MAX_UNWRITTEN_BYTES,
     signatures::SignatureChecks,
@@ -50,10 +51,7 @@ pub(crate) enum Message {
     Proposal {
         origin: NodeId,
         proposal: Proposal,
-        /// The signature hints of `batch`.
-        hints: Bytes,
-        /// The encoding of the proposal's last batch, or nothing.
-        batch: Bytes,
+        attachment: BatchAttachment,
     },
     Support(OwnerEvent),
 }
@@ -73,6 +71,7 @@ pub(crate) struct Driver<A: Application> {
     snapshots: Arc<Snapshots<A>>,
     checks: Arc<SignatureChecks<A>>,
     decoder: BatchDecoder<A>,
+    batch_sender: Arc<BatchSender>,
     /// Present while this process owns the shard.
     pub mempool: watch::Sender<Option<Arc<SharedMempool<A>>>>,
     mailbox: mpsc::Receiver<Message>,
@@ -96,6 +95,8 @@ impl<A: Application> Driver<A> {
     pub fn new(
         snapshots: Arc<Snapshots<A>>,
         checks: Arc<SignatureChecks<A>>,
+        decoder: BatchDecoder<A>,
+        batch_sender: Arc<BatchSender>,
         vote_path: VotePath,
     ) -> (Self, mpsc::Sender<Message>) {
         let shard = snapshots.chain.blocks.clone();
@@ -111,7 +112,8 @@ impl<A: Application> Driver<A> {
             inbound_view: snapshots.chain.inbound.watch_view(),
             catch_up: process.backlog.watch_catch_up(),
             mempool: watch::Sender::default(),
-            decoder: BatchDecoder::new(snapshots.chain.clone()),
+            decoder,
+            batch_sender,
             jobs: FuturesUnordered::new(),
             timer: None,
             failover_votes: FailoverVotes::default(),
@@ -261,8 +263,7 @@ impl<A: Application> Driver<A> {
             Message::Proposal {
                 origin,
                 proposal,
-                hints,
-                batch,
+                attachment: BatchAttachment { hints, form, batch },
             } => {
                 let (shard, tick_ms) = (proposal.shard, proposal.chain_time_ms);
                 let listed_hash =
@@ -274,6 +275,7 @@ impl<A: Application> Driver<A> {
                     self.decoder.push_batch(ReceivedBatch {
                         origin,
                         hash,
+                        form,
                         bytes: batch,
                         delivery: Delivery { hints, tick_ms },
                     });
@@ -440,16 +442,9 @@ impl<A: Application> Driver<A> {
                 failover::send_vote(process, standby, fault)
             }
             Action::MulticastBatch(proposal, batch) => {
-                let hints = A::compute_signature_hints(&batch.externals);
-                let progress = (process.network).multicast_with_attachment(
-                    &shard.get_holders().replicas,
-                    Channel::Batch,
-                    &encode_batch_header(&proposal, &hints),
-                    &batch.bytes,
-                );
                 let measure_external = self.snapshots.chain.create_external_meter();
                 let size: Size = batch.externals.iter().map(measure_external).sum();
-                process.uplink.add_batch(progress, size.total_work);
+                (self.batch_sender).multicast_batch(proposal, &batch, size.total_work);
             }
             Action::SendProposal(proposal, recipients) => {
                 let message = Bytes::from(encode(&proposal));

@@ -41,6 +41,7 @@ mod fetch;
 mod handle;
 mod holders;
 mod inbound;
+mod indexed_batches;
 mod intake;
 mod job_queue;
 mod master_blocks;

@@ -16,22 +16,48 @@ pub const MAX_REQUESTED_SLICES: usize = 1024;
 /// Above the largest slice that any valid limits allow.
 const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
 
-/// Encodes the signed part of a batch's message. The batch follows it, and must be at least eight
-/// times as long as `hints`.
-pub fn encode_batch_header(proposal: &Proposal, hints: &[u8]) -> Vec<u8> {
-    encode(&(proposal, hints))
+/// How a batch is encoded in its message.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum BatchForm {
+    /// As it is hashed and logged.
+    #[default]
+    Stored,
+    /// With account indexes instead of the addresses at its end.
+    Indexed,
 }
 
-/// Returns the proposal, hints and batch of a message. The last two are empty if it has no usable batch.
-pub fn decode_proposal_message(bytes: &Bytes) -> Option<(Proposal, Bytes, Bytes)> {
+/// Encodes the signed part of a batch's message. The batch follows it in `form`, and must be at least eight
+/// times as long as `hints`.
+pub fn encode_batch_header(proposal: &Proposal, hints: &[u8], form: BatchForm) -> Vec<u8> {
+    encode(&(proposal, form, hints))
+}
+
+/// What follows the proposal in a message. All is empty if that has no usable batch.
+#[derive(Default)]
+pub struct BatchAttachment {
+    /// The signature hints of `batch`.
+    pub hints: Bytes,
+    /// The encoding of `batch`.
+    pub form: BatchForm,
+    /// The proposal's last batch. The network does not authenticate it.
+    pub batch: Bytes,
+}
+
+/// Decodes a message of the channels `Batch` and `Proposal`.
+pub fn decode_proposal_message(bytes: &Bytes) -> Option<(Proposal, BatchAttachment)> {
     let mut rest = &bytes[..];
     let proposal = Proposal::deserialize(&mut rest).ok()?;
-    let (hints, batch) = (u32::deserialize(&mut rest).ok())
-        .and_then(|hint_length| rest.split_at_checked(hint_length as usize))
+    let mut read_attachment = || {
+        let (form, hint_length) = <(BatchForm, u32)>::deserialize(&mut rest).ok()?;
+        let (hints, batch) = rest.split_at_checked(hint_length as usize)?;
         // A batch keeps its whole message in memory, but only the batch counts against the quota.
-        .filter(|(hints, batch)| hints.len() <= batch.len() / 8)
-        .unwrap_or_default();
-    Some((proposal, bytes.slice_ref(hints), bytes.slice_ref(batch)))
+        (hints.len() <= batch.len() / 8).then(|| BatchAttachment {
+            hints: bytes.slice_ref(hints),
+            form,
+            batch: bytes.slice_ref(batch),
+        })
+    };
+    Some((proposal, read_attachment().unwrap_or_default()))
 }
 
 /// A request for data. The response is a [`Response`] of the type that each variant names.

@@ -11,6 +11,7 @@ use tokio::sync::{mpsc, watch};
 
 use crate::{
     archival,
+    batch_decoder::BatchDecoder,
     blocks::BlockStore,
     chain::SharedChain,
     config::{ReplicaConfig, ReplicaRole},
@@ -19,6 +20,7 @@ use crate::{
     faults::SliceFault,
     handle::ShardHandle,
     inbound::Inbound,
+    indexed_batches::{BatchSender, serve_queries},
     master_blocks::keep_master_blocks,
     process::Process,
     recent_blocks::keep_recent_blocks,
@@ -35,6 +37,7 @@ pub struct Replicas<A: Application> {
     application: A,
     process: Arc<Process>,
     checks: Arc<SignatureChecks<A>>,
+    batch_sender: Arc<BatchSender>,
     vote_path: VotePath,
     stores: watch::Sender<ShardMap<BlockStore<A>>>,
     snapshots: watch::Sender<ShardMap<Snapshots<A>>>,
@@ -77,6 +80,7 @@ impl<A: Application> Replicas<A> {
         let replicas = Self {
             application: application.clone(),
             checks: Arc::new(SignatureChecks::new(&process.runtime, &process.capacity)),
+            batch_sender: BatchSender::start(&process),
             process: process.clone(),
             vote_path,
             stores: watch::Sender::default(),
@@ -94,6 +98,9 @@ impl<A: Application> Replicas<A> {
             snapshots.clone(),
             records,
         );
+        if process.is_verifier() {
+            serve_queries(&process, replicas.stores.subscribe());
+        }
         router::start(&process, replicas.mailboxes.subscribe(), owner_events);
         (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
         (process.runtime).spawn("master_blocks", keep_master_blocks(process.clone()));
@@ -160,6 +167,8 @@ impl<A: Application> Replicas<A> {
         let (driver, mailbox) = Driver::new(
             snapshots.clone(),
             self.checks.clone(),
+            BatchDecoder::new(snapshots.chain.clone(), self.stores.subscribe()),
+            self.batch_sender.clone(),
             self.vote_path.clone(),
         );
         let handle = ShardHandle {

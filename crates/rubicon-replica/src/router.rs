@@ -105,15 +105,14 @@ impl Router {
     }
 
     fn parse_proposal(&self, origin: NodeId, bytes: Bytes) -> Option<(ShardId, Message)> {
-        let (proposal, hints, batch) = decode_proposal_message(&bytes)?;
+        let (proposal, attachment) = decode_proposal_message(&bytes)?;
         let shard = proposal.shard;
         (self.find_holders(shard)?.is_collator(origin)).then_some((
             shard,
             Message::Proposal {
                 origin,
                 proposal,
-                hints,
-                batch,
+                attachment,
             },
         ))
     }

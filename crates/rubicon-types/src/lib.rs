@@ -10,6 +10,7 @@ mod address_filter;
 mod approval;
 mod base_config;
 pub mod batch_hash;
+pub mod bits;
 mod block_size;
 mod bounce;
 mod checkpoint;

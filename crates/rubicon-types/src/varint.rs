@@ -56,18 +56,29 @@ fn read_bytewise(reader: &mut ByteReader<'_>) -> Result<u64, DecodeError> {
     Err(DecodeError("varint is longer than 10 bytes".into()))
 }
 
-/// Appends the wrapping difference `new - old` in zigzag encoding.
+/// The wrapping difference `new - old` in zigzag encoding.
+#[inline]
+pub fn encode_delta(old: u64, new: u64) -> u64 {
+    let delta = new.wrapping_sub(old) as i64;
+    ((delta << 1) ^ (delta >> 63)) as u64
+}
+
+/// The new value for a result of [`encode_delta`].
+#[inline(always)]
+pub fn apply_delta(old: u64, zigzag: u64) -> u64 {
+    old.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg())
+}
+
+/// Appends the result of [`encode_delta`].
 #[inline]
 pub fn write_delta(output: &mut Vec<u8>, old: u64, new: u64) {
-    let delta = new.wrapping_sub(old) as i64;
-    write(output, ((delta << 1) ^ (delta >> 63)) as u64);
+    write(output, encode_delta(old, new));
 }
 
 /// Reads a difference that [`write_delta`] wrote, and returns the new value.
 #[inline(always)]
 pub fn read_delta(reader: &mut ByteReader<'_>, old: u64) -> Result<u64, DecodeError> {
-    let zigzag = read(reader)?;
-    Ok(old.wrapping_add((zigzag >> 1) ^ (zigzag & 1).wrapping_neg()))
+    Ok(apply_delta(old, read(reader)?))
 }
 
 #[cfg(test)]

@@ -1,130 +1,216 @@
 //! Batches as they are streamed and logged.
 //!
 //! ```text
-//! batch     = 0x84 sender_count:varint account_index:varint{sender_count} row*
-//!           | payment*                    wherever that is shorter
-//! row       = flags:u8 fields [transfer_count:u8, if flags & 8] transfer{transfer_count} signature:64
-//!           | 0x80 length:varint payment
-//! transfer  = [is_repeated:u8] (recipient:32 | dictionary_index:varint) amount:varint
+//! batch    = 0x84 recipient_count:varint sender_count:varint sender_length:varint row_length:varint
+//!            senders:sender_length rows:row_length bytes recipient:32{recipient_count}
+//!          | payment*                                  wherever that is shorter
+//! senders  = account_index:number{sender_count}
+//! row      = is_changed:bit [flags:8 bits] (length:number payment, if flags == 0x80
+//!            | fields [transfer_count:number, if flags & 8] transfer{transfer_count} signature:64)
+//! transfer = is_repeated:bit [recipient_index:number] amount:number
 //! ```
 //!
-//! Each row of the first form takes the next sender. Its first transfer has `is_repeated` in bit 4 of
-//! `flags`. The dictionary holds the batch's earlier recipients, in order of first appearance.
+//! `senders` and `rows` are bit streams, in which each kind of number has its own [`NumberCode`]. The
+//! whole bytes of a row, such as its signature, are the next of `bytes`. A row with fields takes the next
+//! sender, and a transfer that is not repeated takes the next recipient. The recipients come last, so
+//! that the network can replace them by their indexes.
 
 use std::collections::hash_map::Entry;
 
 use bytes::Bytes;
 use foldhash::{HashMap, HashMapExt};
-use rubicon_types::{Address, ByteReader, DecodeError, varint};
+use rubicon_types::{
+    Address, ByteReader, DecodeError,
+    bits::{BitReader, BitWriter, NumberCode},
+    varint,
+};
 
 use super::{
-    check_expanded_size,
-    fields::{FieldCodec, has_compact_fields},
-    read_entry, read_number,
+    check_expanded_size, convert_number,
+    fields::{Field, FieldCodec, FieldReader, FieldWriter, has_compact_fields},
+    get_entry, read_number,
 };
-use crate::{SignedPayment, encode_payments, payment::SIGNATURE_BYTES};
+use crate::{
+    MAX_PAYMENT_BYTES, SignedPayment, action::RECIPIENT_BYTES, content::check_range,
+    encode_payments, payment::SIGNATURE_BYTES,
+};
 
 /// No payment starts with this byte.
 const COMPACT_TAG: u8 = 0x84;
 const HAS_TRANSFER_COUNT: u8 = 8;
-const IS_RECIPIENT_REPEATED: u8 = 16;
 const PLAIN_ROW: u8 = 0x80;
 
 /// See [`Application::compress_batch`](rubicon_engine::Application::compress_batch).
 pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Option<u32>]) -> Bytes {
-    const TYPICAL_ROW_BYTES: usize = 110;
-    let rows = (payments.iter().zip(sender_indexes))
-        .map(|(payment, index)| (payment, index.filter(|_| has_compact_fields(payment))));
-    let indexes: Vec<u32> = rows.clone().filter_map(|(_, index)| index).collect();
     let mut writer = RowWriter {
-        output: Vec::with_capacity(payments.len() * TYPICAL_ROW_BYTES + 32),
-        fields: FieldCodec::default(),
-        dictionary: HashMap::with_capacity(payments.len()),
+        bytes: Vec::with_capacity(payments.len() * SIGNATURE_BYTES),
+        recipients: Vec::with_capacity(payments.len()),
+        recipient_indexes: HashMap::with_capacity(payments.len()),
+        ..RowWriter::default()
     };
-    writer.output.push(COMPACT_TAG);
-    varint::write(&mut writer.output, indexes.len() as u64);
-    for index in indexes {
-        varint::write(&mut writer.output, index.into());
-    }
-    for (payment, index) in rows {
-        match index {
-            Some(_) => writer.write_row(payment),
+    let (mut senders, mut sender_code) = (BitWriter::default(), NumberCode::default());
+    let (mut fields, mut sender_count, mut plain_length) = (FieldCodec::default(), 0, 0);
+    for (payment, index) in payments.iter().zip(sender_indexes) {
+        plain_length += payment.as_bytes().len();
+        match index.filter(|_| has_compact_fields(payment)) {
+            Some(index) => {
+                sender_code.write_number(&mut senders, index.into());
+                sender_count += 1;
+                writer.write_row(&mut fields, payment);
+            }
             None => writer.write_plain_row(payment),
         }
     }
-    let plain_bytes = payments.iter().map(|payment| payment.as_bytes().len());
-    match writer.output.len() < plain_bytes.sum() {
-        true => writer.output.into(),
+    let (senders, rows) = (senders.into_bytes(), writer.bits.into_bytes());
+    let mut header = vec![COMPACT_TAG];
+    for number in [
+        writer.recipients.len(),
+        sender_count,
+        senders.len(),
+        rows.len(),
+    ] {
+        varint::write(&mut header, number as u64);
+    }
+    let recipients = writer.recipients.as_flattened();
+    let output = [&header, &senders, &rows, &writer.bytes, recipients].concat();
+    match output.len() < plain_length {
+        true => output.into(),
         false => encode_payments(payments),
     }
 }
 
+#[derive(Default)]
 struct RowWriter {
-    output: Vec<u8>,
-    fields: FieldCodec,
-    dictionary: HashMap<Address, u32>,
+    bits: BitWriter,
+    bytes: Vec<u8>,
+    codes: [NumberCode; Field::COUNT],
+    flags: u8,
+    recipients: Vec<[u8; 32]>,
+    recipient_indexes: HashMap<Address, u32>,
+}
+
+impl FieldWriter for RowWriter {
+    #[inline]
+    fn write_number(&mut self, field: Field, value: u64) {
+        self.codes[field as usize].write_number(&mut self.bits, value);
+    }
+
+    #[inline]
+    fn write_bytes(&mut self, bytes: &[u8]) {
+        self.bytes.extend_from_slice(bytes);
+    }
 }
 
 impl RowWriter {
-    fn write_plain_row(&mut self, payment: &SignedPayment) {
-        self.output.push(PLAIN_ROW);
-        varint::write(&mut self.output, payment.as_bytes().len() as u64);
-        self.output.extend_from_slice(payment.as_bytes());
+    fn write_flags(&mut self, flags: u8) {
+        let is_changed = std::mem::replace(&mut self.flags, flags) != flags;
+        self.bits.write_flag(is_changed);
+        if is_changed {
+            self.bits.write_bits(flags.into(), u8::BITS);
+        }
     }
 
-    fn write_row(&mut self, payment: &SignedPayment) {
-        let output = &mut self.output;
-        let flags_offset = output.len();
-        output.push(0);
-        let mut flags = self.fields.compress_fields(payment, output);
-        let recipients = payment.recipients();
-        if recipients.len() > 1 {
-            flags |= HAS_TRANSFER_COUNT;
-            output.push(recipients.len() as u8);
+    fn write_plain_row(&mut self, payment: &SignedPayment) {
+        self.write_flags(PLAIN_ROW);
+        self.write_number(Field::PaymentLength, payment.as_bytes().len() as u64);
+        self.write_bytes(payment.as_bytes());
+    }
+
+    fn write_row(&mut self, fields: &mut FieldCodec, payment: &SignedPayment) {
+        let (flags, recipients) = (fields.compute_flags(payment), payment.recipients());
+        let has_transfer_count = recipients.len() > 1;
+        self.write_flags(flags | (u8::from(has_transfer_count) * HAS_TRANSFER_COUNT));
+        fields.write_fields(self, flags, payment);
+        if has_transfer_count {
+            self.write_number(Field::TransferCount, recipients.len() as u64);
         }
-        for (transfer_index, recipient) in recipients.enumerate() {
-            let next_index = self.dictionary.len() as u32;
-            let entry = self.dictionary.entry(recipient.address);
-            let is_repeated = u8::from(matches!(entry, Entry::Occupied(_)));
-            match transfer_index {
-                0 => flags |= is_repeated * IS_RECIPIENT_REPEATED,
-                _ => output.push(is_repeated),
-            }
-            match entry {
-                Entry::Occupied(entry) => varint::write(output, (*entry.get()).into()),
+        for recipient in recipients {
+            match self.recipient_indexes.entry(recipient.address) {
+                Entry::Occupied(entry) => {
+                    let index = *entry.get();
+                    self.bits.write_flag(true);
+                    self.write_number(Field::RecipientIndex, index.into());
+                }
                 Entry::Vacant(entry) => {
-                    entry.insert(next_index);
-                    output.extend_from_slice(&recipient.address.0);
+                    entry.insert(self.recipients.len() as u32);
+                    self.recipients.push(recipient.address.0);
+                    self.bits.write_flag(false);
                 }
             }
-            varint::write(output, recipient.amount);
+            self.write_number(Field::Amount, recipient.amount);
         }
-        output.extend_from_slice(&payment.signature().0);
-        output[flags_offset] = flags;
+        self.write_bytes(&payment.signature().0);
     }
+}
+
+/// The parts of a batch in the compact form.
+struct Sections<'a> {
+    sender_count: usize,
+    senders: &'a [u8],
+    rows: &'a [u8],
+    bytes: &'a [u8],
+    recipients: &'a [[u8; 32]],
+}
+
+/// Returns `None` for concatenated payments.
+fn split_sections(batch: &[u8]) -> Result<Option<Sections<'_>>, DecodeError> {
+    let [COMPACT_TAG, rest @ ..] = batch else {
+        return Ok(None);
+    };
+    let reader = &mut ByteReader::new(rest);
+    let recipient_count: usize = read_number(reader, "recipient_count")?;
+    let sender_count: usize = read_number(reader, "sender_count")?;
+    let sender_length = read_number(reader, "sender_length")?;
+    let row_length = read_number(reader, "row_length")?;
+    let (senders, rows) = (
+        reader.read_bytes(sender_length)?,
+        reader.read_bytes(row_length)?,
+    );
+    let rest = reader.remaining();
+    let byte_count = (rest.len().checked_sub(recipient_count.saturating_mul(size_of::<Address>())))
+        .filter(|byte_count| sender_count <= byte_count / SIGNATURE_BYTES)
+        .ok_or_else(|| {
+            DecodeError(format!(
+                "recipient_count {recipient_count} and sender_count {sender_count} need more than {} bytes",
+                rest.len()
+            ))
+        })?;
+    Ok(Some(Sections {
+        sender_count,
+        senders,
+        rows,
+        bytes: &rest[..byte_count],
+        recipients: rest[byte_count..].as_chunks().0,
+    }))
+}
+
+/// See [`Application::count_batch_addresses`](rubicon_engine::Application::count_batch_addresses).
+pub(crate) fn count_batch_addresses(batch: &[u8]) -> usize {
+    (split_sections(batch).ok().flatten()).map_or(0, |sections| sections.recipients.len())
 }
 
 /// See [`Application::list_batch_accounts`](rubicon_engine::Application::list_batch_accounts).
 pub(crate) fn list_batch_accounts(batch: &[u8]) -> Result<Vec<u32>, DecodeError> {
-    match batch {
-        [COMPACT_TAG, rest @ ..] => read_sender_indexes(&mut ByteReader::new(rest)),
-        _ => Ok(Vec::new()),
+    let Some(sections) = split_sections(batch)? else {
+        return Ok(Vec::new());
+    };
+    let (mut reader, mut code) = (BitReader::new(sections.senders), NumberCode::default());
+    let mut indexes = Vec::with_capacity(sections.sender_count);
+    for _ in 0..sections.sender_count {
+        indexes.push(convert_number(
+            code.read_number(&mut reader),
+            "account index",
+        )?);
+    }
+    match reader.is_at_end() {
+        true => Ok(indexes),
+        false => Err(describe_mismatch("sender_length", sections.senders.len())),
     }
 }
 
-fn read_sender_indexes(reader: &mut ByteReader<'_>) -> Result<Vec<u32>, DecodeError> {
-    let sender_count: usize = read_number(reader, "sender_count")?;
-    let max_count = reader.remaining().len() / SIGNATURE_BYTES;
-    if sender_count > max_count {
-        return Err(DecodeError(format!(
-            "sender_count is {sender_count}; the batch has at most {max_count} rows"
-        )));
-    }
-    let mut indexes = Vec::with_capacity(sender_count);
-    for _ in 0..sender_count {
-        indexes.push(read_number(reader, "account index")?);
-    }
-    Ok(indexes)
+#[cold]
+fn describe_mismatch(name: &str, value: usize) -> DecodeError {
+    DecodeError(format!("the rows do not match {name} {value}"))
 }
 
 /// See [`Application::expand_batch`](rubicon_engine::Application::expand_batch).
@@ -133,76 +219,98 @@ pub(crate) fn expand_batch(
     senders: &[Address],
     max_bytes: usize,
 ) -> Result<Bytes, DecodeError> {
-    let [COMPACT_TAG, rest @ ..] = &batch[..] else {
+    let Some(sections) = split_sections(batch)? else {
         return Ok(batch.clone());
     };
     let mut rows = RowReader {
-        reader: ByteReader::new(rest),
-        // A row with one transfer grows by about 60 bytes, or 84 if its recipient is repeated.
-        output: Vec::with_capacity(max_bytes.min(batch.len() + senders.len() * 64)),
-        fields: FieldCodec::default(),
-        dictionary: Vec::with_capacity(senders.len()),
+        bits: BitReader::new(sections.rows),
+        bytes: ByteReader::new(sections.bytes),
+        codes: Default::default(),
+        recipients: sections.recipients,
+        used_recipient_count: 0,
     };
-    read_sender_indexes(&mut rows.reader)?;
-    let describe_mismatch = || {
-        let sender_count = senders.len();
-        DecodeError(format!("the rows do not match sender_count {sender_count}"))
-    };
-    let mut unused_senders = senders.iter();
-    while !rows.reader.remaining().is_empty() {
-        match rows.reader.read_u8()? {
-            PLAIN_ROW => rows.expand_plain_row()?,
-            flags => {
-                let sender = unused_senders.next().ok_or_else(describe_mismatch)?;
-                rows.expand_row(flags, sender)?
-            }
+    // A row with one transfer and a `max_fee` has 101 bytes besides those of `bytes`.
+    let expected_length = sections.bytes.len()
+        + senders.len() * 61
+        + senders.len().max(sections.recipients.len()) * RECIPIENT_BYTES;
+    let mut output = Vec::with_capacity(max_bytes.min(expected_length));
+    let (mut fields, mut flags, mut unused_senders) = (FieldCodec::default(), 0, senders.iter());
+    while !rows.bytes.remaining().is_empty() {
+        if rows.bits.read_flag() {
+            flags = rows.bits.read_bits(u8::BITS) as u8;
         }
-        check_expanded_size(&rows.output, max_bytes)?;
+        if flags == PLAIN_ROW {
+            rows.expand_plain_row(&mut output)?;
+        } else {
+            let sender = (unused_senders.next())
+                .ok_or_else(|| describe_mismatch("sender_count", senders.len()))?;
+            fields.expand_fields(&mut rows, flags, sender, &mut output)?;
+            rows.expand_transfers(flags, &mut output)?;
+        }
+        check_expanded_size(&output, max_bytes)?;
     }
-    match unused_senders.next() {
-        Some(_) => Err(describe_mismatch()),
-        None => Ok(rows.output.into()),
+    if unused_senders.next().is_some() {
+        Err(describe_mismatch("sender_count", senders.len()))
+    } else if rows.used_recipient_count != sections.recipients.len() {
+        Err(describe_mismatch(
+            "recipient_count",
+            sections.recipients.len(),
+        ))
+    } else if !rows.bits.is_at_end() {
+        Err(describe_mismatch("row_length", sections.rows.len()))
+    } else {
+        Ok(output.into())
     }
 }
 
 struct RowReader<'a> {
-    reader: ByteReader<'a>,
-    output: Vec<u8>,
-    fields: FieldCodec,
-    dictionary: Vec<&'a [u8; 32]>,
+    bits: BitReader<'a>,
+    bytes: ByteReader<'a>,
+    codes: [NumberCode; Field::COUNT],
+    recipients: &'a [[u8; 32]],
+    used_recipient_count: usize,
+}
+
+impl<'a> FieldReader<'a> for RowReader<'a> {
+    #[inline(always)]
+    fn read_number(&mut self, field: Field) -> Result<u64, DecodeError> {
+        Ok(self.codes[field as usize].read_number(&mut self.bits))
+    }
+
+    #[inline(always)]
+    fn get_bytes(&mut self) -> &mut ByteReader<'a> {
+        &mut self.bytes
+    }
 }
 
 impl RowReader<'_> {
-    fn expand_plain_row(&mut self) -> Result<(), DecodeError> {
-        let length = read_number(&mut self.reader, "payment length")?;
-        (self.output).extend_from_slice(self.reader.read_bytes(length)?);
+    fn expand_plain_row(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let length = convert_number(self.read_number(Field::PaymentLength)?, "payment length")?;
+        // Each row must consume bytes, or a batch could have any number of them.
+        check_range("payment length", length, SIGNATURE_BYTES, MAX_PAYMENT_BYTES)?;
+        output.extend_from_slice(self.bytes.read_bytes(length)?);
         Ok(())
     }
 
-    fn expand_row(&mut self, flags: u8, sender: &Address) -> Result<(), DecodeError> {
-        let (reader, output) = (&mut self.reader, &mut self.output);
-        self.fields.expand_fields(reader, flags, sender, output)?;
-        let transfer_count = match flags & HAS_TRANSFER_COUNT {
+    /// Appends the rest of a payment, from its transfer count on.
+    #[inline(always)]
+    fn expand_transfers(&mut self, flags: u8, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let transfer_count: u8 = match flags & HAS_TRANSFER_COUNT {
             0 => 1,
-            _ => reader.read_u8()?,
+            _ => convert_number(self.read_number(Field::TransferCount)?, "transfer count")?,
         };
         output.push(transfer_count);
-        for transfer_index in 0..transfer_count {
-            let is_repeated = match transfer_index {
-                0 => flags & IS_RECIPIENT_REPEATED != 0,
-                _ => reader.read_u8()? != 0,
+        for _ in 0..transfer_count {
+            let is_repeated = self.bits.read_flag();
+            let index = match is_repeated {
+                true => self.read_number(Field::RecipientIndex)?,
+                false => self.used_recipient_count as u64,
             };
-            let recipient = if is_repeated {
-                read_entry(reader, &self.dictionary)?
-            } else {
-                let recipient = reader.read_array()?;
-                self.dictionary.push(recipient);
-                recipient
-            };
-            output.extend_from_slice(recipient);
-            output.extend_from_slice(&varint::read(reader)?.to_le_bytes());
+            self.used_recipient_count += usize::from(!is_repeated);
+            output.extend_from_slice(get_entry(self.recipients, index)?);
+            output.extend_from_slice(&self.read_number(Field::Amount)?.to_le_bytes());
         }
-        output.extend_from_slice(reader.read_array::<SIGNATURE_BYTES>()?);
+        output.extend_from_slice(self.bytes.read_array::<SIGNATURE_BYTES>()?);
         Ok(())
     }
 }

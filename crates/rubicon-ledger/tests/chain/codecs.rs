@@ -154,55 +154,91 @@ fn slices_expand_to_the_same_bytes() {
     assert!(bounce_count > 0);
 }
 
+/// Packs digits into bytes, lowest bit first. Spaces only separate the fields.
+fn pack_bits(digits: &str) -> Vec<u8> {
+    let bits = Vec::from_iter(digits.chars().filter_map(|digit| digit.to_digit(2)));
+    let pack_byte = |bits: &[u32]| {
+        bits.iter()
+            .rev()
+            .fold(0, |byte, bit| byte << 1 | *bit as u8)
+    };
+    bits.chunks(8).map(pack_byte).collect()
+}
+
 #[test]
 fn batch_matches_its_golden_bytes() {
     let (directory, block) = create_fixture();
     let (signature, closure) = ([0; 64], block.externals[3].as_bytes());
-    let expected: [&[u8]; 13] = [
-        &[0x84, 3, 0, 2, 3],
-        &[1, 1, 0xd0, 0xa5, 0x01],
-        &get_address(1).0,
-        &[10],
+    // The senders 0, 2 and 3.
+    let senders = pack_bits("1 0010 0011");
+    let rows = pack_bits(concat!(
+        // Flags 1, sequence 1, expiry 10,600, a new recipient, amount 10.
+        "1 10000000  01  0000000000000001 00001011010010  0  00001 010",
+        // Flags 5, sequence 2, the same expiry, a reference of 7 bytes, recipient 0, amount 300.
+        "1 10100000  001 0  1 000  0001 11  1 1  000000001 00110100",
+        // Flags 9, sequence 3, the same expiry, 3 transfers: (new, 1), (0, 2) and (1, 3).
+        "1 10010000  001 1  1 000  001 1  0 1 100  1 1 1 01  1 01 1 11",
+        // A plain row of 116 bytes.
+        "1 00000001  00000001 001011",
+    ));
+    let expected: [&[u8]; 10] = [
+        &[0x84, 2, 3, senders.len() as u8, rows.len() as u8],
+        &senders,
+        &rows,
         &signature,
-        b"\x15\x02\x00\x07invoice\x00\xac\x02",
+        b"invoice",
         &signature,
-        &[9, 3, 0, 3],
-        &get_address(4).0,
-        &[1, 1, 0, 2, 1, 1, 3],
         &signature,
-        &[0x80, 116],
         closure,
+        &get_address(1).0,
+        &get_address(4).0,
     ];
-    assert_eq!(
-        compress_batch(&directory, &block.externals),
-        expected.concat()
-    );
+    let batch = compress_batch(&directory, &block.externals);
+    assert_eq!(batch, expected.concat());
+    assert_eq!(PaymentsApplication::count_batch_addresses(&batch), 2);
 }
 
 #[test]
 fn repeated_max_fee_takes_no_bytes_in_a_batch() {
     let (directory, block) = create_fixture();
-    let payments = [Some(4), None, Some(4), Some(5)].map(|max_fee| {
-        seal(&PaymentContent {
+    let measure_batch = |max_fee, payment_count| {
+        let payment = seal(&PaymentContent {
             max_fee,
             ..block.externals[0].to_content()
-        })
-    });
-    let signature = [0; 64];
-    let expected: [&[u8]; 11] = [
-        &[0x84, 4, 0, 0, 0, 0],
-        &[0xc1, 1, 0xd0, 0xa5, 0x01, 4],
-        &get_address(1).0,
-        &[10],
-        &signature,
-        &[0x11, 1, 0, 0, 10],
-        &signature,
-        &[0x51, 1, 0, 0, 10],
-        &signature,
-        &[0xd1, 1, 0, 5, 0, 10],
-        &signature,
-    ];
-    assert_eq!(compress_batch(&directory, &payments), expected.concat());
+        });
+        compress_batch(&directory, &vec![payment; payment_count]).len()
+    };
+    // The fee takes 6 bits, and the change of the second row's flags takes 8.
+    for payment_count in [2, 100] {
+        let extra_bytes =
+            measure_batch(Some(4), payment_count) - measure_batch(None, payment_count);
+        assert!(
+            (1..=2).contains(&extra_bytes),
+            "extra_bytes is {extra_bytes}"
+        );
+    }
+}
+
+#[test]
+fn payment_takes_under_seven_bytes_besides_its_signature_and_recipient() {
+    let mut random = StdRng::seed_from_u64(1);
+    let (mut sequence, template) = (1 << 50, create_fixture().1.externals[0].to_content());
+    let draw_payment = |recipient| {
+        sequence += random.random_range(1..100);
+        let payment = seal(&PaymentContent {
+            sequence,
+            expires_at_ms: sequence / 1000,
+            action: create_transfers([(recipient, random.random_range(1..1_000_000))]),
+            ..template.clone()
+        });
+        (payment, Some(random.random_range(0..78_125)))
+    };
+    let (payments, sender_indexes): (Vec<_>, Vec<_>) = (0..1000).map(draw_payment).unzip();
+    let byte_count = PaymentsApplication::compress_batch(&payments, &sender_indexes).len();
+    assert!(
+        byte_count < 1000 * (64 + 32 + 7),
+        "byte_count is {byte_count}"
+    );
 }
 
 #[test]

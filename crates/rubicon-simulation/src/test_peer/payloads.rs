@@ -11,7 +11,7 @@ use rubicon_master::{
 };
 use rubicon_network::Channel;
 use rubicon_replica::protocol::{
-    FailoverMessage, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
+    BatchForm, FailoverMessage, MAX_BLOCK_BATCHES, MAX_REQUESTED_SLICES, Probe, Proposal, Request,
     encode_batch_header,
 };
 use rubicon_types::{
@@ -255,7 +255,11 @@ impl TestPeer {
         let create_message = |index| {
             let batch = encode_payments(&payments[index..]);
             draft.batch_hashes.push(Hash::of(&batch));
-            [&encode_batch_header(&draft, &[])[..], &batch[..]].concat()
+            [
+                &encode_batch_header(&draft, &[], BatchForm::Stored)[..],
+                &batch[..],
+            ]
+            .concat()
         };
         (0..BATCHES_PER_TICK).map(create_message).collect()
     }

@@ -9,7 +9,7 @@ use rubicon_client::proto::PaymentStatus;
 use rubicon_ledger::{Action, PaymentsApplication, Recipient};
 use rubicon_network::Channel;
 use rubicon_replica::StoredChain;
-use rubicon_replica::protocol::{decode_proposal_message, encode_batch_header};
+use rubicon_replica::protocol::{BatchAttachment, decode_proposal_message, encode_batch_header};
 use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
 use rubicon_store::Store;
 use rubicon_types::{NodeId, SecretKey};
@@ -109,9 +109,10 @@ fn batches_carry_hints_and_false_ones_delay_no_payment() {
             if delivery.channel != Channel::Batch {
                 return Some(delivery.payload);
             }
-            let (proposal, hints, batch) = decode_proposal_message(&delivery.payload).unwrap();
+            let (proposal, BatchAttachment { hints, form, batch }) =
+                decode_proposal_message(&delivery.payload).unwrap();
             max_hint_bytes.fetch_max(hints.len(), Ordering::Relaxed);
-            let header = encode_batch_header(&proposal, &vec![7; hints.len()]);
+            let header = encode_batch_header(&proposal, &vec![7; hints.len()], form);
             Some([&header[..], &batch].concat().into())
         });
         let recipient = cluster.chain.get_address(DESTINATION, 1);

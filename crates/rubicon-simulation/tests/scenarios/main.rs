@@ -20,6 +20,7 @@ mod floods;
 mod full_blocks;
 mod golden_bytes;
 mod hot_accounts;
+mod indexed_batches;
 mod keys;
 mod known_issues;
 mod leaders;

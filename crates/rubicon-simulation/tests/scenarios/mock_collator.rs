@@ -123,7 +123,11 @@ impl<'a> MockCollator<'a> {
             Channel::Batch,
             Bytes::from(
                 [
-                    &rubicon_replica::protocol::encode_batch_header(&proposal, &[])[..],
+                    &rubicon_replica::protocol::encode_batch_header(
+                        &proposal,
+                        &[],
+                        Default::default(),
+                    )[..],
                     &batch[..],
                 ]
                 .concat(),

@@ -329,7 +329,7 @@ fn standby_cannot_displace_the_owners_batches() {
                 is_sealed: false,
             };
             let message = [
-                rubicon_replica::protocol::encode_batch_header(&proposal, &[]),
+                rubicon_replica::protocol::encode_batch_header(&proposal, &[], Default::default()),
                 batch,
             ]
             .concat();

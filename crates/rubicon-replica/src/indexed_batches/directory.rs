@@ -1,0 +1,140 @@
+//! What a collator knows of other shards' account indexes, whom it asks, and who can resolve them.
+
+use std::{collections::BTreeMap, mem};
+
+use foldhash::HashMap;
+use rubicon_types::{Address, MonotonicMs, NodeId};
+
+/// Each of the cache's two generations then fills a table of 9.7 MB.
+const MAX_GENERATION_LENGTH: usize = 229_376;
+/// How long a verifier gets addresses after it could not restore a batch.
+const FALLBACK_MS: u64 = 10_000;
+/// After this many failed queries in a row, none is sent for [`QUERY_PAUSE_MS`].
+const MAX_FAILURE_COUNT: usize = 8;
+const QUERY_PAUSE_MS: u64 = 5_000;
+
+#[derive(Default)]
+pub(super) struct RemoteDirectory {
+    /// The recently used indexes, and those before them.
+    generations: [HashMap<Address, u32>; 2],
+    /// When the fallback of each verifier ends.
+    fallbacks: BTreeMap<NodeId, MonotonicMs>,
+    /// Selects the provider. It moves on after each failure.
+    provider_turn: usize,
+    failure_count: usize,
+    paused_until_ms: MonotonicMs,
+}
+
+impl RemoteDirectory {
+    pub fn find_index(&mut self, address: &Address) -> Option<u32> {
+        self.generations[0].get(address).copied().or_else(|| {
+            let index = *self.generations[1].get(address)?;
+            self.insert_index(*address, index);
+            Some(index)
+        })
+    }
+
+    pub fn insert_index(&mut self, address: Address, index: u32) {
+        let [recent, old] = &mut self.generations;
+        if recent.len() == MAX_GENERATION_LENGTH {
+            mem::swap(recent, old);
+            recent.clear();
+        }
+        recent.insert(address, index);
+    }
+
+    /// The one of `providers` to ask now, if any.
+    pub fn choose_provider(&self, now_ms: MonotonicMs, providers: &[NodeId]) -> Option<NodeId> {
+        let index = self.provider_turn.checked_rem(providers.len())?;
+        (now_ms >= self.paused_until_ms).then_some(providers[index])
+    }
+
+    pub fn record_query(&mut self, now_ms: MonotonicMs, is_answered: bool) {
+        self.provider_turn += usize::from(!is_answered);
+        self.failure_count = if is_answered {
+            0
+        } else {
+            self.failure_count + 1
+        };
+        if self.failure_count == MAX_FAILURE_COUNT {
+            (self.failure_count, self.paused_until_ms) = (0, now_ms + QUERY_PAUSE_MS);
+        }
+    }
+
+    pub fn needs_addresses(&self, now_ms: MonotonicMs, verifier: NodeId) -> bool {
+        (self.fallbacks.get(&verifier)).is_some_and(|end_ms| now_ms < *end_ms)
+    }
+
+    /// Records that `verifier` could not restore a batch. Once over a third of `verifier_count` have
+    /// said so, the cause may be a false answer, so the cache and its provider are replaced.
+    pub fn record_failure(&mut self, now_ms: MonotonicMs, verifier: NodeId, verifier_count: usize) {
+        self.fallbacks.retain(|_, end_ms| now_ms < *end_ms);
+        let is_new = (self.fallbacks.insert(verifier, now_ms + FALLBACK_MS)).is_none();
+        if is_new && self.fallbacks.len() > verifier_count / 3 {
+            self.generations = Default::default();
+            self.provider_turn += usize::from(self.fallbacks.len() == verifier_count / 3 + 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_MS: MonotonicMs = MonotonicMs::ZERO;
+    const PROVIDERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+    fn create_address(number: u32) -> Address {
+        let mut address = Address::default();
+        address.0[..4].copy_from_slice(&number.to_le_bytes());
+        address
+    }
+
+    #[test]
+    fn cache_is_bounded_and_keeps_the_addresses_in_use() {
+        let mut directory = RemoteDirectory::default();
+        for index in 0..3 * MAX_GENERATION_LENGTH as u32 {
+            directory.insert_index(create_address(index), index);
+            assert_eq!(directory.find_index(&create_address(0)), Some(0));
+        }
+        assert_eq!(directory.find_index(&create_address(1)), None);
+        for generation in &directory.generations {
+            assert_eq!(generation.capacity(), MAX_GENERATION_LENGTH);
+        }
+    }
+
+    #[test]
+    fn only_over_a_third_of_the_verifiers_replace_the_cache_and_its_provider() {
+        let mut directory = RemoteDirectory::default();
+        directory.insert_index(create_address(1), 1);
+        for (verifier, is_replaced) in [(1, false), (1, false), (2, false), (3, true), (4, true)] {
+            directory.record_failure(START_MS, NodeId(verifier), 7);
+            assert_eq!(
+                directory.find_index(&create_address(1)).is_none(),
+                is_replaced
+            );
+            let expected = PROVIDERS[usize::from(is_replaced)];
+            assert_eq!(
+                directory.choose_provider(START_MS, &PROVIDERS),
+                Some(expected)
+            );
+        }
+        assert!(directory.needs_addresses(START_MS + (FALLBACK_MS - 1), NodeId(1)));
+        assert!(!directory.needs_addresses(START_MS + FALLBACK_MS, NodeId(1)));
+        assert!(!directory.needs_addresses(START_MS, NodeId(5)));
+    }
+
+    #[test]
+    fn failed_queries_change_the_provider_and_then_pause() {
+        let mut directory = RemoteDirectory::default();
+        for provider in PROVIDERS.iter().cycle().take(MAX_FAILURE_COUNT) {
+            assert_eq!(
+                directory.choose_provider(START_MS, &PROVIDERS),
+                Some(*provider)
+            );
+            directory.record_query(START_MS, false);
+        }
+        assert_eq!(directory.choose_provider(START_MS, &PROVIDERS), None);
+        assert!((directory.choose_provider(START_MS + QUERY_PAUSE_MS, &PROVIDERS)).is_some());
+    }
+}

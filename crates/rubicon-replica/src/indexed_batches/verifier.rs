@@ -1,0 +1,59 @@
+//! What a verifier of all shards does: it answers owners' queries, and restores indexed batches.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rubicon_engine::Application;
+use rubicon_network::Channel;
+use rubicon_types::{Address, decode, encode};
+
+use super::encoding::{map_by_shard, restore_batch};
+use crate::{
+    blocks::BlockStore,
+    context::{ShardMap, ShardMapWatch},
+    process::Process,
+};
+
+/// Answers one query at a time. The channel's budget limits each owner's share.
+pub(crate) fn serve_queries<A: Application>(
+    process: &Arc<Process>,
+    shards: ShardMapWatch<BlockStore<A>>,
+) {
+    let mut requests = process.network.serve(Channel::AccountIndexes);
+    let (runtime, shard_count) = (process.runtime.clone(), process.genesis.shard_count());
+    process.runtime.spawn("account_indexes", async move {
+        while let Some((_, request, responder)) = requests.recv().await {
+            let shards = shards.borrow().clone();
+            // An address may be on disk, and the owner waits too briefly for the queue of the builds.
+            let answer = runtime.run_blocking(move || find_indexes(&shards, shard_count, &request));
+            if let Some(response) = answer.await {
+                responder.respond(response);
+            }
+        }
+    });
+}
+
+fn find_indexes<A: Application>(
+    shards: &ShardMap<BlockStore<A>>,
+    shard_count: u8,
+    request: &[u8],
+) -> Option<Bytes> {
+    let addresses: Vec<Address> = decode(request).ok()?;
+    let add_shard = |address: Address| (address.shard(shard_count), address);
+    let keys = Vec::from_iter(addresses.into_iter().map(add_shard));
+    let indexes = map_by_shard(&keys, shard_count, |shard, addresses| {
+        Some(shards.get(&shard)?.codec.find_indexes(addresses))
+    })?;
+    Some(encode(&Vec::from_iter(indexes)).into())
+}
+
+/// Restores a batch from the untrusted `indexed`. The caller must check its hash.
+pub(crate) fn restore_indexed_batch<A: Application>(
+    shards: &ShardMap<BlockStore<A>>,
+    shard_count: u8,
+    indexed: &[u8],
+) -> Option<Bytes> {
+    restore_batch(indexed, shard_count, |shard, indexes| {
+        shards.get(&shard)?.codec.get_addresses(indexes)
+    })
+}
