@@ -3,15 +3,11 @@
 mod cache;
 mod history;
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, future::poll_fn, sync::Arc, task::Poll};
 
-use futures::{
-    StreamExt,
-    future::{AbortHandle, abortable},
-    stream::FuturesUnordered,
-};
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use rubicon_engine::{Application, InboundQueue, MissingInput};
+use rubicon_engine::{Application, InboundQueue, MissingInput, Segment};
 use rubicon_shard::{InboundView, MAX_CURRENT_LAG_BLOCKS, MissingSlice};
 use rubicon_types::{Header, ProcessingPosition};
 use tokio::sync::watch;
@@ -102,17 +98,13 @@ impl<A: Application> Inbound<A> {
         );
         let mut catch_up = shard.process.backlog.watch_catch_up();
         let mut cache = Cache::new(shard.process.inbound_cache_bytes);
-        let mut loads = FuturesUnordered::new();
-        let mut loading: BTreeMap<u64, AbortHandle> = BTreeMap::new();
+        let mut loading: BTreeMap<u64, BoxFuture<'_, Segment>> = BTreeMap::new();
         loop {
             let master_height = master_state.borrow_and_update().height;
             {
                 let demand = demand.borrow_and_update();
                 cache.evict(&demand);
-                let needed = loading.split_off(&demand.oldest());
-                std::mem::replace(&mut loading, needed)
-                    .values()
-                    .for_each(AbortHandle::abort);
+                loading = loading.split_off(&demand.oldest());
                 inbound
                     .missing
                     .lock()
@@ -127,15 +119,11 @@ impl<A: Application> Inbound<A> {
                     let has_capacity =
                         loading.len() < MAX_CONCURRENT_LOADS || demand.get_distance(height) == 0;
                     if has_capacity && !loading.contains_key(&height) {
-                        let (load, handle) = abortable(async move {
+                        let load = async move {
                             let report = |slice| inbound.report_missing_slice(slice);
-                            let segment =
-                                slices::load_segment(&inbound.loader, height, &selection, report)
-                                    .await;
-                            (height, segment)
-                        });
-                        loads.push(load);
-                        loading.insert(height, handle);
+                            slices::load_segment(&inbound.loader, height, &selection, report).await
+                        };
+                        loading.insert(height, load.boxed());
                     }
                 }
                 inbound.view.send_replace(InboundView {
@@ -143,13 +131,20 @@ impl<A: Application> Inbound<A> {
                     ..cache.create_view(&demand)
                 });
             }
+            // The loads wait on the same `watch` channels, so the order of their wake-ups has no seed.
+            let poll_loads = poll_fn(|context| {
+                for (height, load) in &mut loading {
+                    if let Poll::Ready(segment) = load.poll_unpin(context) {
+                        return Poll::Ready((*height, segment));
+                    }
+                }
+                Poll::Pending
+            });
             tokio::select! {
                 biased;
-                Some(result) = loads.next() => {
-                    if let Ok((height, segment)) = result {
-                        loading.remove(&height);
-                        cache.insert(height, segment);
-                    }
+                (height, segment) = poll_loads => {
+                    loading.remove(&height);
+                    cache.insert(height, segment);
                 }
                 _ = demand.changed() => {}
                 _ = catch_up.changed() => {}
