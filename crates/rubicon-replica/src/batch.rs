@@ -76,9 +76,9 @@ impl BatchCodec {
         self.directory.read().find_indexes(addresses)
     }
 
-    /// See [`AccountDirectory::get_addresses`].
-    pub(crate) fn get_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
-        self.directory.read().get_addresses(indexes)
+    /// See [`AccountDirectory::read_unchecked_addresses`].
+    pub(crate) fn read_unchecked_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
+        self.directory.read().read_unchecked_addresses(indexes)
     }
 
     /// Restores the concatenated externals of the untrusted `batch`.
@@ -91,7 +91,7 @@ impl BatchCodec {
         };
         check_size(batch.len(), MAX_BATCH_BYTES)?;
         let indexes = A::list_batch_accounts(batch)?;
-        let addresses = (self.get_addresses(&indexes))
+        let addresses = (self.directory.read().get_addresses(&indexes))
             .ok_or_else(|| DecodeError("batch names an account that is not final here".into()))?;
         let expanded = A::expand_batch(batch, &addresses, MAX_BATCH_BYTES)?;
         check_size(expanded.len(), MAX_BATCH_BYTES)?;

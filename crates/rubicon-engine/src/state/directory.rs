@@ -53,12 +53,28 @@ impl AccountDirectory {
 
     /// The addresses of the accounts at `indexes`, if the directory has all of them, and none is damaged.
     pub fn get_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
-        let Some(&max_index) = indexes.iter().max() else {
-            return Some(Vec::new());
-        };
-        let is_known = (max_index as usize) < *self.recent_counts.back()?;
-        (self.book.as_ref().filter(|_| is_known))?
-            .get_addresses(indexes)
-            .ok()
+        match indexes {
+            [] => Some(Vec::new()),
+            _ => self.find_book(indexes)?.get_addresses(indexes).ok(),
+        }
+    }
+
+    /// Like [`Self::get_addresses`], but it does not detect damage. The caller must check the addresses.
+    pub fn read_unchecked_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
+        let (book, mut addresses) = (
+            self.find_book(indexes)?,
+            vec![Address::default(); indexes.len()],
+        );
+        let batches = addresses.chunks_mut(LOOKUP_BATCH_LENGTH);
+        (indexes.chunks(LOOKUP_BATCH_LENGTH).zip(batches))
+            .for_each(|(indexes, addresses)| book.read_addresses(indexes, addresses));
+        Some(addresses)
+    }
+
+    /// The book, if all of `indexes` are final in it.
+    fn find_book(&self, indexes: &[u32]) -> Option<&AddressBook> {
+        let account_count = *self.recent_counts.back()?;
+        let are_known = (indexes.iter()).all(|&index| (index as usize) < account_count);
+        self.book.as_deref().filter(|_| are_known)
     }
 }

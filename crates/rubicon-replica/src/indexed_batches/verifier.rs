@@ -54,6 +54,6 @@ pub(crate) fn restore_indexed_batch<A: Application>(
     indexed: &[u8],
 ) -> Option<Bytes> {
     restore_batch(indexed, shard_count, |shard, indexes| {
-        shards.get(&shard)?.codec.get_addresses(indexes)
+        shards.get(&shard)?.codec.read_unchecked_addresses(indexes)
     })
 }
