@@ -146,12 +146,12 @@ impl<F: Field> Points<F> {
         F::Vector::call_outlined(
             #[inline(always)]
             move || {
-                let z_product = self.z.to_factor().multiply(&other.z.to_factor());
-                let product = (other.t.to_factor()).multiply(&F::from_constant(TWICE_CURVE_D));
+                let z_product = self.z.reduce().multiply(&other.z.reduce());
+                let product = (other.t.reduce()).multiply(&F::from_constant(TWICE_CURVE_D));
                 let addend = Addend {
-                    sum: other.y.add(&other.x).to_factor(),
-                    difference: other.y.subtract(&other.x).to_factor(),
-                    product: product.to_factor(),
+                    sum: other.y.add(&other.x).reduce(),
+                    difference: other.y.subtract(&other.x).reduce(),
+                    product: product.reduce(),
                 };
                 self.complete_addition(&addend, &z_product, negated_lanes)
             },
@@ -165,13 +165,13 @@ impl<F: Field> Points<F> {
             #[inline(always)]
             move || {
                 for remaining_count in (0..exponent).rev() {
-                    let (a, b) = (self.x.to_factor().square(), self.y.to_factor().square());
-                    let z_squared = self.z.to_factor().square();
-                    let sum_squared = self.x.add(&self.y).to_factor().square();
+                    let (a, b) = (self.x.reduce().square(), self.y.reduce().square());
+                    let z_squared = self.z.reduce().square();
+                    let sum_squared = self.x.add(&self.y).reduce().square();
                     let (g, h) = (a.subtract(&b), a.add(&b));
                     let f = z_squared.add(&z_squared).add(&g).reduce();
                     let e = h.subtract(&sum_squared).reduce();
-                    let (g, h) = (g.to_factor(), h.to_factor());
+                    let (g, h) = (g.reduce(), h.reduce());
                     (self.x, self.y, self.z) = (e.multiply(&f), g.multiply(&h), g.multiply(&f));
                     // A doubling does not read T.
                     if remaining_count == 0 {
@@ -192,14 +192,14 @@ impl<F: Field> Points<F> {
             difference,
             product,
         } = addend;
-        let a = (self.y.subtract(&self.x).to_factor())
+        let a = (self.y.subtract(&self.x).reduce())
             .multiply(&difference.replace_lanes(negated_lanes, sum));
-        let b = (self.y.add(&self.x).to_factor())
-            .multiply(&sum.replace_lanes(negated_lanes, difference));
-        let c = self.t.to_factor().multiply(product);
-        let (e, h) = (b.subtract(&a).to_factor(), b.add(&a).to_factor());
+        let b =
+            (self.y.add(&self.x).reduce()).multiply(&sum.replace_lanes(negated_lanes, difference));
+        let c = self.t.reduce().multiply(product);
+        let (e, h) = (b.subtract(&a).reduce(), b.add(&a).reduce());
         let d = z_product.add(z_product);
-        let (f, g) = (d.subtract(&c).to_factor(), d.add(&c).to_factor());
+        let (f, g) = (d.subtract(&c).reduce(), d.add(&c).reduce());
         Self {
             t: e.multiply(&h),
             x: f.replace_lanes(negated_lanes, &g).multiply(&e),

@@ -26,9 +26,9 @@ pub(crate) fn load_addend<'a, F: Field<Vector: Vector>>(
     });
     let factors = words.as_chunks().0;
     Addend {
-        sum: F::unpack(factors[0]),
-        difference: F::unpack(factors[1]),
-        product: F::unpack(factors[2]),
+        sum: F::from_limbs(factors[0]),
+        difference: F::from_limbs(factors[1]),
+        product: F::from_limbs(factors[2]),
     }
 }
 
@@ -43,9 +43,9 @@ pub(crate) fn broadcast_addend<F: Field<Vector: Vector>>(addend: &StoredAddend) 
         factors[factor][index] = F::Vector::splat(u64::from_le_bytes(words[5 * factor + index]));
     });});
     Addend {
-        sum: F::unpack(factors[0]),
-        difference: F::unpack(factors[1]),
-        product: F::unpack(factors[2]),
+        sum: F::from_limbs(factors[0]),
+        difference: F::from_limbs(factors[1]),
+        product: F::from_limbs(factors[2]),
     }
 }
 
@@ -58,8 +58,8 @@ pub(crate) fn store_addend<F: Field<Vector: Vector>>(
 ) {
     let mut words = [F::Vector::splat(0); 16];
     let factors = words.as_chunks_mut().0;
-    (factors[0], factors[1]) = (addend.sum.pack(), addend.difference.pack());
-    factors[2] = addend.product.pack();
+    (factors[0], factors[1]) = (addend.sum.to_limbs(), addend.difference.to_limbs());
+    factors[2] = addend.product.to_limbs();
     unroll!(index in [0, 1, 2, 3] {
         F::Vector::store_rows(words.as_chunks().0[index], #[inline(always)] |lane, row| addends[get_index(lane)].0[index] = row);
     });
@@ -74,10 +74,10 @@ pub(crate) fn load_points<'a, F: Field<Vector: Vector>>(
         [x[index], y[index], z[index], t[index]] = F::Vector::load_rows(#[inline(always)] |lane| &get_point(lane).0[index]);
     });
     Points {
-        x: F::unpack(x),
-        y: F::unpack(y),
-        z: F::unpack(z),
-        t: F::unpack(t),
+        x: F::from_limbs(x),
+        y: F::from_limbs(y),
+        z: F::from_limbs(z),
+        t: F::from_limbs(t),
     }
 }
 
@@ -88,7 +88,7 @@ pub(crate) fn store_points<F: Field<Vector: Vector>>(
     outputs: &mut [StoredPoint],
     get_index: impl Fn(usize) -> usize,
 ) {
-    let (x, y, z, t) = (x.pack(), y.pack(), z.pack(), t.pack());
+    let (x, y, z, t) = (x.to_limbs(), y.to_limbs(), z.to_limbs(), t.to_limbs());
     unroll!(index in 0..5 {
         let words = [x[index], y[index], z[index], t[index]];
         F::Vector::store_rows(words, #[inline(always)] |lane, row| outputs[get_index(lane)].0[index] = row);

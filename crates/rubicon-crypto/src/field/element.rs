@@ -32,7 +32,7 @@ impl<F: Field> Element<F> {
             digits[index] = words[index - 1].shift_right(64 - low_bits).add(high);
         });
         digits[4] = words[3].shift_right(12).keep_low_bits(51);
-        Self(F::from_digits(digits))
+        Self(F::from_limbs(digits))
     }
 
     #[cfg(test)]
@@ -62,12 +62,12 @@ impl<F: Field> Element<F> {
 
     #[inline(always)]
     pub fn multiply(&self, other: &Self) -> Self {
-        Self(self.0.multiply(&other.0).to_factor())
+        Self(self.0.multiply(&other.0).reduce())
     }
 
     #[inline(always)]
     pub fn square(&self) -> Self {
-        Self(self.0.square().to_factor())
+        Self(self.0.square().reduce())
     }
 
     /// Takes from `other` the lanes whose bit is set in `lanes`.

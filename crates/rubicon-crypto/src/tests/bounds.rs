@@ -7,9 +7,9 @@
 use num_bigint::BigUint;
 
 use crate::{
-    field::{Element, Field, Radix25, Radix51},
+    field::{Element, Field, FloatField, IfmaField},
     point::{Addend, Points},
-    simd::{Arithmetic, Multiply32, Multiply52},
+    simd::{Arithmetic, Multiply52, MultiplyFloat},
 };
 
 /// The values that a lane can have. An operation panics if any of them would overflow.
@@ -100,16 +100,27 @@ impl Arithmetic for Interval {
     }
 }
 
-impl Multiply32 for Interval {
-    #[inline(never)]
-    fn multiply(self, other: Self) -> Self {
-        let (min, max) = self.multiply_ends(other, 32);
-        Self::new(min, max)
+/// The offsets are left out. Real lanes have the same values modulo 2^64 once they are subtracted,
+/// because the code only adds and shifts left until then.
+impl MultiplyFloat for Interval {
+    const HIGH_OFFSET: u64 = 0;
+    const LOW_OFFSET: u64 = 0;
+
+    fn to_float(self) -> Self {
+        self.get_ends(52);
+        self
     }
 
-    fn join_halves(self, high: Self) -> Self {
-        self.get_ends(32);
-        self.add(high.shift_left(32))
+    #[inline(never)]
+    fn split_product(self, other: Self) -> (Self, Self) {
+        let max = self.multiply_ends(other, 52).1;
+        assert!(max >> 103 == 0, "a product overflows 103 bits: {max}");
+        (Self::new(0, (max >> 51) + 1), Self::new(1 << 50, 3 << 50))
+    }
+
+    fn multiply_small(self, factor: u32) -> Self {
+        let (min, max) = self.multiply_ends(Self::splat(factor.into()), 32);
+        Self::new(min, max)
     }
 }
 
@@ -129,13 +140,7 @@ impl Multiply52 for Interval {
 }
 
 fn compute_union<F: Field<Vector = Interval>>(values: &[F]) -> F {
-    let mut union = values[0];
-    for value in values {
-        for (limb, other) in union.as_limbs_mut().iter_mut().zip(value.as_limbs()) {
-            *limb = limb.replace_lanes(0, *other);
-        }
-    }
-    union
+    (values.iter()).fold(values[0], |union, value| union.replace_lanes(0, value))
 }
 
 /// Widens `bounds` until they contain everything that `list_results` makes of them.
@@ -145,7 +150,7 @@ fn find_fixed_point<F: Field<Vector = Interval>>(
 ) -> F {
     for _ in 0..100 {
         let widened = compute_union(&[bounds, compute_union(&list_results(bounds))]);
-        if widened.as_limbs() == bounds.as_limbs() {
+        if widened.to_limbs() == bounds.to_limbs() {
             return bounds;
         }
         bounds = widened;
@@ -161,7 +166,6 @@ fn find_element_bounds<F: Field<Vector = Interval>>() -> F {
         let value = Element::from_bounds(bounds);
         value.find_equal_lanes(&value);
         bounds.to_canonical_digits();
-        bounds.pack();
         let results = [
             value.add(&value),
             value.subtract(&value),
@@ -189,7 +193,6 @@ fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
             z: bounds,
             t: bounds,
         };
-        bounds.pack();
         points.find_small_order_lanes();
         let results = [
             points.add_affine(&addend, 0),
@@ -201,11 +204,9 @@ fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
 }
 
 /// `to_canonical_digits` subtracts p at most once.
-fn assert_reduction_is_below_twice_the_modulus<F: Field<Vector = Interval>>(mut value: F) {
-    value
-        .as_limbs_mut()
-        .fill(Interval::new(0, (1 << 64) - (1 << 48)));
-    let digits = value.reduce().to_digits();
+fn assert_reduction_is_below_twice_the_modulus<F: Field<Vector = Interval>>() {
+    let value = F::from_limbs([Interval::new(0, u64::MAX.into()); 5]);
+    let digits = value.reduce().to_limbs();
     let max: BigUint = (0..5)
         .map(|index| BigUint::from(digits[index].max) << (51 * index))
         .sum();
@@ -214,25 +215,27 @@ fn assert_reduction_is_below_twice_the_modulus<F: Field<Vector = Interval>>(mut 
 
 #[test]
 fn no_limb_overflows_with_52_bit_multipliers() {
-    assert_reduction_is_below_twice_the_modulus(find_coordinate_bounds::<Radix51<Interval>>());
+    find_coordinate_bounds::<IfmaField<Interval>>();
+    assert_reduction_is_below_twice_the_modulus::<IfmaField<Interval>>();
 }
 
 #[test]
-fn no_limb_overflows_with_32_bit_multipliers() {
-    assert_reduction_is_below_twice_the_modulus(find_coordinate_bounds::<Radix25<Interval>>());
+fn no_limb_overflows_with_floating_point_multipliers() {
+    find_coordinate_bounds::<FloatField<Interval>>();
+    assert_reduction_is_below_twice_the_modulus::<FloatField<Interval>>();
 }
 
 #[test]
 #[should_panic(expected = "a limb overflows 52 bits")]
 fn missing_carry_propagation_is_detected() {
-    let product = find_coordinate_bounds::<Radix51<Interval>>();
-    let factor = product.to_factor();
+    let product = find_coordinate_bounds::<IfmaField<Interval>>();
+    let factor = product.reduce();
     factor.multiply(&factor.add(&factor));
 }
 
 #[test]
-#[should_panic(expected = "a limb overflows 32 bits")]
-fn oversized_right_factor_is_detected() {
-    let product = find_coordinate_bounds::<Radix25<Interval>>();
-    product.multiply(&product.add(&product).subtract(&product));
+#[should_panic(expected = "a product overflows 103 bits")]
+fn oversized_factor_of_a_floating_point_product_is_detected() {
+    let factor = find_element_bounds::<FloatField<Interval>>();
+    factor.multiply(&FloatField::from_constant([(1 << 52) - 1; 5]));
 }

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use crate::simd::{Arithmetic, Multiply32, Multiply52, Row, Vector};
+use crate::simd::{Arithmetic, HIGH_BASE, LOW_BASE, Multiply52, MultiplyFloat, Row, Vector};
 
 const MASK_52: u64 = (1 << 52) - 1;
 
@@ -75,15 +75,28 @@ impl<const N: usize> Arithmetic for Emulated<N> {
     }
 }
 
-impl<const N: usize> Multiply32 for Emulated<N> {
-    fn multiply(self, other: Self) -> Self {
-        self.combine_lanes(other, |left, right| {
-            u64::from(left as u32) * u64::from(right as u32)
+impl<const N: usize> MultiplyFloat for Emulated<N> {
+    fn to_float(self) -> Self {
+        self.combine_lanes(self, |lane, _| {
+            (f64::from_bits(lane | Self::LOW_OFFSET) - f64::from_bits(Self::LOW_OFFSET)).to_bits()
         })
     }
 
-    fn join_halves(self, high: Self) -> Self {
-        self.or(high.shift_left(32))
+    fn split_product(self, other: Self) -> (Self, Self) {
+        let compute_high =
+            |left, right| f64::from_bits(left).mul_add(f64::from_bits(right), HIGH_BASE);
+        let compute_low = |left, right| {
+            let rest = HIGH_BASE + LOW_BASE - compute_high(left, right);
+            f64::from_bits(left).mul_add(f64::from_bits(right), rest)
+        };
+        (
+            self.combine_lanes(other, |left, right| compute_high(left, right).to_bits()),
+            self.combine_lanes(other, |left, right| compute_low(left, right).to_bits()),
+        )
+    }
+
+    fn multiply_small(self, factor: u32) -> Self {
+        self.combine_lanes(self, |lane, _| u64::from(lane as u32) * u64::from(factor))
     }
 }
 

@@ -3,20 +3,21 @@
 mod agreement;
 mod bounds;
 mod emulated;
+mod products;
 mod untrusted_roots;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use crate::{
     Kernel,
-    field::{Radix25, Radix51},
+    field::{FloatField, IfmaField},
 };
 use emulated::Emulated;
 
 fn list_emulated_kernels() -> [Kernel; 2] {
     [
-        Kernel::new::<Radix51<Emulated<8>>>("avx512"),
-        Kernel::new::<Radix25<Emulated<4>>>("avx2"),
+        Kernel::new::<IfmaField<Emulated<8>>>("avx512"),
+        Kernel::new::<FloatField<Emulated<4>>>("avx2"),
     ]
 }
 

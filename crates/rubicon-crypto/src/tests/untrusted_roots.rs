@@ -11,7 +11,7 @@ use super::{
 use crate::{
     BatchItem, Hint,
     decompression::{decompress_by_guesses, decompress_by_hints},
-    field::{Radix25, Radix51},
+    field::{FloatField, IfmaField},
     root_cache::RootCache,
     storage::StoredAddend,
 };
@@ -21,8 +21,8 @@ fn list_unhinted_points(items: &[BatchItem<'_>], hints: &[Hint]) -> Vec<usize> {
     let encodings = Vec::from_iter(items.iter().map(BatchItem::get_commitment));
     let mut addends = vec![StoredAddend::default(); items.len()];
     let mut results = [
-        decompress_by_hints::<Radix51<Emulated<8>>>(&encodings, hints, &mut addends),
-        decompress_by_hints::<Radix25<Emulated<4>>>(&encodings, hints, &mut addends),
+        decompress_by_hints::<IfmaField<Emulated<8>>>(&encodings, hints, &mut addends),
+        decompress_by_hints::<FloatField<Emulated<4>>>(&encodings, hints, &mut addends),
     ];
     results.iter_mut().for_each(|indexes| indexes.sort());
     assert_eq!(results[0], results[1]);
@@ -108,7 +108,7 @@ fn cached_roots_are_used_unless_they_are_false() {
         let roots = keys.map(|key| cache.guess_root(&key));
         let mut addends = [StoredAddend::default(); 19];
         let misses =
-            decompress_by_guesses::<Radix51<Emulated<8>>>(&keys.each_ref(), &roots, &mut addends);
+            decompress_by_guesses::<IfmaField<Emulated<8>>>(&keys.each_ref(), &roots, &mut addends);
         assert_eq!(misses, [0, 18]);
     }
 }
