@@ -23,6 +23,7 @@ Jobs start in the order of their ticks, and an early check starts only on a thre
 
 ## Two faults that the new schedule exposed
 
-- The [uplink limit](uplink-limit.md) could collapse after a failback: 11, 3, 5 and then 0 payments per block. A small batch's wait is mostly fixed costs, so it lowered the measured rate, and
-  with no payment nothing was measured for 20 s. A short wait can now only raise the rate, and the limit grows while nothing is sent.
+- The [uplink limit](uplink-limit.md) could collapse after a failback: 11, 3, 5 and then 0 payments per block. A small batch's wait is mostly fixed costs, so it lowered the measured rate.
+  A short wait can now only raise the rate. Letting the limit grow while nothing is sent made it worse: a returning owner overfilled its link, and lost the shard again.
+  A collator with two shards also gave each of them the whole link, so one failover caused the next. They now share it.
 - One seed's run differed from its repetition in four of eight tries. A shard's inbound loads shared a `FuturesUnordered` and waited on the same `watch` channels. They are now polled in order of height.

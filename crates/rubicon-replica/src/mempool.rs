@@ -55,7 +55,11 @@ impl<A: Application> SharedMempool<A> {
         mempool
             .window
             .set_grants(process.capacity.get_grant(), quorum_grant);
-        (mempool.window).set_uplink_limit(process.uplink.get_limit(process.runtime.monotonic_ms()));
+        (mempool.window).set_uplink_limit(
+            process
+                .uplink
+                .get_limit(process.runtime.monotonic_ms(), self.chain.blocks.id),
+        );
         if let Some(usage) = self.chain.inbound_usage.lock().take() {
             mempool.window.record_inbound_usage(usage);
         }

@@ -1,11 +1,11 @@
 //! Measures how long this process's batches wait for its links.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use parking_lot::Mutex;
 use rubicon_network::{SendProgress, SendState};
 use rubicon_shard::window::UplinkMeter;
-use rubicon_types::MonotonicMs;
+use rubicon_types::{MonotonicMs, ShardId, TICK_MS};
 
 /// Further batches are not measured. The oldest ones already show the backlog.
 const MAX_UNSENT_BATCHES: usize = 1024;
@@ -18,19 +18,43 @@ struct State {
     meter: UplinkMeter,
     /// Each batch with its total work, oldest first.
     unsent: VecDeque<(SendProgress, u64)>,
+    /// The time, shard and total work of the last tick's batches, oldest first.
+    recent: VecDeque<(MonotonicMs, ShardId, u64)>,
 }
 
 impl Uplink {
-    pub fn add_batch(&self, progress: SendProgress, work: u64) {
-        let unsent = &mut self.0.lock().unsent;
+    pub fn add_batch(
+        &self,
+        now_ms: MonotonicMs,
+        shard: ShardId,
+        progress: SendProgress,
+        work: u64,
+    ) {
+        let State { unsent, recent, .. } = &mut *self.0.lock();
+        recent.push_back((now_ms, shard, work));
         if unsent.len() < MAX_UNSENT_BATCHES {
             unsent.push_back((progress, work));
         }
     }
 
-    /// The limit on the total work of a block's externals, or `u64::MAX`.
-    pub fn get_limit(&self, now_ms: MonotonicMs) -> u64 {
-        let State { meter, unsent } = &mut *self.0.lock();
+    /// The limit on the total work of the externals in a block of `shard`, or `u64::MAX`. The shard gets
+    /// what the process's other shards leave of the link, and at least an equal share.
+    pub fn get_limit(&self, now_ms: MonotonicMs, shard: ShardId) -> u64 {
+        let state = &mut *self.0.lock();
+        (state.recent).retain(|(added_at_ms, ..)| now_ms < *added_at_ms + TICK_MS);
+        let limit = state.compute_link_limit(now_ms);
+        if limit == u64::MAX {
+            return limit;
+        }
+        let others = state.recent.iter().filter(|entry| entry.1 != shard);
+        let other_count = BTreeSet::from_iter(others.clone().map(|entry| entry.1)).len() as u64;
+        (limit.saturating_sub(others.map(|entry| entry.2).sum())).max(limit / (other_count + 1))
+    }
+}
+
+impl State {
+    fn compute_link_limit(&mut self, now_ms: MonotonicMs) -> u64 {
+        let Self { meter, unsent, .. } = self;
         let states = unsent.iter().map(|(progress, _)| progress.get_state());
         let states = Vec::from_iter(states);
         // A batch that a later one has overtaken waits for its recipients, not for the uplink.

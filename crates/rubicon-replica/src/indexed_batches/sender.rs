@@ -208,6 +208,7 @@ impl BatchSender {
             multicast(&batch.others, BatchForm::Stored, &batch.bytes);
             progress
         };
-        process.uplink.add_batch(progress, batch.total_work);
+        let now_ms = process.runtime.monotonic_ms();
+        (process.uplink).add_batch(now_ms, batch.proposal.shard, progress, batch.total_work);
     }
 }

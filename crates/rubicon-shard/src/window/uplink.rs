@@ -57,9 +57,7 @@ impl UplinkMeter {
         let busy_ms =
             self.busy_ms + now_ms.saturating_sub(queued_at_ms.max(self.sent_at_ms)) as f64;
         let available_ms = TARGET_BUSY_MS.saturating_sub(excess_wait_ms);
-        // A limit below one external would never be measured again, so it grows while nothing is sent.
-        let idle_ticks = (queued_at_ms.saturating_sub(self.sent_at_ms) / TICK_MS).max(1);
-        (self.work / busy_ms.max(1.0) * (available_ms * idle_ticks) as f64) as u64
+        (self.work / busy_ms.max(1.0) * available_ms as f64) as u64
     }
 }
 
@@ -90,18 +88,14 @@ mod tests {
     }
 
     #[test]
-    fn limit_does_not_collapse_with_small_batches_or_stay_below_one_external() {
+    fn limit_does_not_collapse_with_small_batches() {
         let mut meter = UplinkMeter::default();
         meter.record_batch(at_ms(0), at_ms(1_000), 1_000);
         for start_ms in (1_200..4_000).step_by(200) {
             meter.record_batch(at_ms(start_ms), at_ms(start_ms + 40), 1);
         }
-        let limits =
-            [4_000, 4_000 + 3 * TICK_MS].map(|now_ms| meter.get_limit(at_ms(now_ms), None));
-        assert!(
-            (479..=480).contains(&limits[0]) && limits[1] >= 3 * limits[0],
-            "{limits:?}"
-        );
+        let limit = meter.get_limit(at_ms(4_000), None);
+        assert!((479..=480).contains(&limit), "limit is {limit}");
     }
 
     #[test]

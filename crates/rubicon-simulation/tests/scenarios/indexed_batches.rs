@@ -1,6 +1,6 @@
 //! Batches whose recipients travel as account indexes.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -26,6 +26,23 @@ fn create_parameters() -> ChainParameters {
     ChainParameters {
         accounts_per_shard: 4 * RECIPIENT_COUNT,
         ..ChainParameters::default()
+    }
+}
+
+/// Makes the verifiers ask for addresses from now on, so that they receive batches as large as the stored ones.
+pub(crate) fn refuse_indexed_batches(cluster: &Cluster) {
+    for verifier in cluster.chain.list_verifiers(SOURCE) {
+        let network = cluster.get_node(verifier).unwrap().network;
+        let (runtime, collators) = (
+            cluster.get_runtime(verifier).unwrap(),
+            cluster.chain.list_collators(SOURCE),
+        );
+        runtime.clone().spawn("refuse_indexes", async move {
+            loop {
+                network.multicast(&collators, Channel::IndexFailure, Bytes::new());
+                runtime.sleep(Duration::from_secs(5)).await;
+            }
+        });
     }
 }
 

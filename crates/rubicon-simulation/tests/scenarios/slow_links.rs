@@ -3,6 +3,7 @@
 use rubicon_simulation::{ChainParameters, Cluster, MemberChange, Traffic, run_scenario};
 use rubicon_types::{Address, Hash, NodeId};
 
+use crate::indexed_batches::refuse_indexed_batches;
 use crate::{
     DESTINATION, SOURCE,
     slow_restarts::{measure_resumption, set_round_trip},
@@ -57,6 +58,8 @@ fn catch_up_takes_about_as_long_as_the_link_needs_for_the_missed_blocks() {
 fn slow_link_carries_the_missed_blocks_less_than_twice() {
     for bytes_per_s in [250_000, 500_000] {
         run_scenario(1, ChainParameters::default(), async |cluster| {
+            cluster.wait_for_blocks(1, 10_000).await;
+            refuse_indexed_batches(cluster);
             warm_up(cluster, create_heavy_traffic()).await;
             let verifiers = cluster.chain.list_verifiers(DESTINATION);
             let get_bytes = |index: usize| cluster.fabric.get_received_bytes(verifiers[index]);

@@ -55,6 +55,8 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
 fn needed_verifier_catches_up_over_a_slow_link() {
     const DOWN_MS: u64 = 27_000;
     run_scenario(1, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(1, 10_000).await;
+        crate::indexed_batches::refuse_indexed_batches(cluster);
         warm_up(cluster, create_heavy_traffic()).await;
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         let first_bytes = cluster.fabric.get_received_bytes(verifiers[0]);
