@@ -37,6 +37,7 @@ impl<A: Application> SharedMempool<A> {
             mempool: Mutex::new(Mempool::new(
                 now,
                 chain.blocks.engines.get_latest_engine().limits(),
+                chain.blocks.id,
                 master.config.shard_count(),
                 stalled_shard_count,
             )),

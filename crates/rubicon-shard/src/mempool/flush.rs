@@ -1,8 +1,8 @@
 //! When queued externals are checked, so that they are ready for the owner's flushes.
 
-use rubicon_types::TICK_MS;
+use rubicon_types::{ShardId, TICK_MS};
 
-use crate::window::{FLUSH_OFFSETS_MS, compute_paced_fraction};
+use crate::window::{FLUSH_COUNT, compute_paced_fraction, list_flush_offsets_ms};
 
 /// The limit on how long before a flush its checks start.
 const MAX_LEAD_MS: u64 = 40;
@@ -13,6 +13,7 @@ const MAX_GAP_WAIT_MS: u64 = 60;
 /// queued becomes due, and more of the window may be spent. Whatever misses the last flush waits a
 /// whole tick, so the lead follows the measured duration of the checks.
 pub(super) struct FlushSchedule {
+    flush_offsets_ms: [u64; FLUSH_COUNT],
     /// The start of the current tick, on the chain clock.
     tick_ms: u64,
     /// The number of flush steps that have passed in this tick.
@@ -29,14 +30,10 @@ pub(super) enum Step {
     Flush,
 }
 
-/// The offset of the flush with `index`. The last one is at the next tick.
-fn get_flush_offset_ms(index: usize) -> u64 {
-    FLUSH_OFFSETS_MS.get(index).copied().unwrap_or(TICK_MS)
-}
-
 impl FlushSchedule {
-    pub fn new(now_ms: u64) -> Self {
+    pub fn new(now_ms: u64, shard: ShardId) -> Self {
         Self {
+            flush_offsets_ms: list_flush_offsets_ms(shard),
             tick_ms: now_ms - now_ms % TICK_MS,
             step_count: 0,
             lead_us: MAX_LEAD_MS * 1000 / 4,
@@ -44,11 +41,17 @@ impl FlushSchedule {
         }
     }
 
+    /// The offset of the flush with `index`. The last one is at the next tick.
+    fn get_flush_offset_ms(&self, index: usize) -> u64 {
+        self.flush_offsets_ms.get(index).copied().unwrap_or(TICK_MS)
+    }
+
     pub fn get_next_step_ms(&self) -> u64 {
         match self.is_last_step() {
             true => self.tick_ms + TICK_MS,
             false => {
-                self.tick_ms + get_flush_offset_ms(self.step_count) - self.lead_us.div_ceil(1000)
+                self.tick_ms + self.get_flush_offset_ms(self.step_count)
+                    - self.lead_us.div_ceil(1000)
             }
         }
     }
@@ -68,22 +71,26 @@ impl FlushSchedule {
     }
 
     pub fn is_last_step(&self) -> bool {
-        self.step_count > FLUSH_OFFSETS_MS.len()
+        self.step_count > FLUSH_COUNT
     }
 
     /// Whether the next flush is the one at the tick.
     pub fn is_last_interval(&self) -> bool {
-        self.step_count >= FLUSH_OFFSETS_MS.len()
+        self.step_count >= FLUSH_COUNT
     }
 
     /// The part of the window that may be spent by now, and the part that no external may cross.
     pub fn get_fractions(&self) -> (f64, f64) {
         let compute_fraction = |step_count: usize| {
-            compute_paced_fraction(step_count.checked_sub(1).map_or(0, get_flush_offset_ms))
+            compute_paced_fraction(
+                step_count
+                    .checked_sub(1)
+                    .map_or(0, |index| self.get_flush_offset_ms(index)),
+            )
         };
         (
             compute_fraction(self.step_count),
-            compute_fraction(self.step_count.max(FLUSH_OFFSETS_MS.len())),
+            compute_fraction(self.step_count.max(FLUSH_COUNT)),
         )
     }
 
@@ -114,7 +121,7 @@ mod tests {
 
     #[test]
     fn steps_lead_the_flushes_by_the_duration_of_the_last_checks() {
-        let mut schedule = FlushSchedule::new(0);
+        let mut schedule = FlushSchedule::new(0, ShardId(0));
         let steps = [(); 9].map(|()| {
             let step_ms = schedule.get_next_step_ms();
             assert_eq!(schedule.poll_step(step_ms - 1), None);
@@ -123,7 +130,7 @@ mod tests {
             step_ms
         });
         let list_steps = |tick_ms, lead_ms| {
-            [0, 1, 2, 3].map(|index| tick_ms + get_flush_offset_ms(index) - lead_ms)
+            [224, 422, 535, TICK_MS].map(|offset_ms| tick_ms + offset_ms - lead_ms)
         };
         assert_eq!(
             steps[..],

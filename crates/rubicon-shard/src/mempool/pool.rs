@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
-use rubicon_types::{Address, Hash, Limits, MonotonicMs};
+use rubicon_types::{Address, Hash, Limits, MonotonicMs, ShardId};
 
 use super::{
     candidate::{Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId},
@@ -81,8 +81,14 @@ pub struct Mempool<X> {
 }
 
 impl<X> Mempool<X> {
-    /// Creates the mempool of a term that starts while `stalled_shard_count` shards have missed blocks.
-    pub fn new(now: Now, limits: &Limits, shard_count: u8, stalled_shard_count: usize) -> Self {
+    /// Creates the mempool of a term of `shard` that starts while `stalled_shard_count` shards have missed blocks.
+    pub fn new(
+        now: Now,
+        limits: &Limits,
+        shard: ShardId,
+        shard_count: u8,
+        stalled_shard_count: usize,
+    ) -> Self {
         let mut queue = Queue::new(shard_count);
         if stalled_shard_count > 1 {
             queue.expect_backlog(now.monotonic_ms);
@@ -92,7 +98,7 @@ impl<X> Mempool<X> {
             queue,
             senders: Senders::new(limits.max_account_work.max(1)),
             ready: VecDeque::new(),
-            schedule: FlushSchedule::new(now.chain_ms),
+            schedule: FlushSchedule::new(now.chain_ms, shard),
             full_batch: Size {
                 count: FULL_BATCH_COUNT,
                 total_work: limits.max_block_work.div_ceil(FULL_BATCH_WORK_DIVISOR),

@@ -1,7 +1,7 @@
 use std::ops::Range;
 
 use rubicon_engine::Debit;
-use rubicon_types::{Limits, MonotonicMs, TICK_MS};
+use rubicon_types::{Limits, MonotonicMs, ShardId, TICK_MS};
 
 use super::{candidate::create_candidate, *};
 use crate::{
@@ -41,7 +41,7 @@ impl Owner {
             ..Limits::default()
         };
         Self {
-            mempool: Mempool::new(read_clocks(0), &limits, 1, 1),
+            mempool: Mempool::new(read_clocks(0), &limits, ShardId(0), 1, 1),
             now_ms: 0,
         }
     }
@@ -193,7 +193,7 @@ fn run_with_outdated_external(
         ..Limits::default()
     };
     let mut owner = Owner {
-        mempool: Mempool::new(read_clocks(0), &limits, 1, 1),
+        mempool: Mempool::new(read_clocks(0), &limits, ShardId(0), 1, 1),
         now_ms: 0,
     };
     let candidates = (0..30).map(|sequence| {
@@ -260,7 +260,7 @@ fn predecessor_in_the_same_batch_runs_first_after_the_gap_wait() {
 #[test]
 fn full_batch_waits_briefly_for_a_large_one() {
     let mut owner = Owner {
-        mempool: Mempool::new(read_clocks(0), &Limits::default(), 1, 1),
+        mempool: Mempool::new(read_clocks(0), &Limits::default(), ShardId(0), 1, 1),
         now_ms: 10,
     };
     let count_checked = |owner: &mut Owner, now_ms| {

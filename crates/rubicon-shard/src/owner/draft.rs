@@ -11,7 +11,7 @@ use crate::{
     context::Context,
     event::{BatchSummary, Flush},
     proposal::{MAX_BLOCK_BATCHES, Proposal, QueueAnnouncement},
-    window::FLUSH_OFFSETS_MS,
+    window::list_flush_offsets_ms,
 };
 
 /// A shard that has missed this many ticks is not expected in the next master block.
@@ -88,7 +88,8 @@ impl<B: BatchSummary> Draft<B> {
 
     fn find_next_flush_time(&self) -> Option<u64> {
         let start_ms = self.proposal.chain_time_ms - TICK_MS;
-        let scheduled = FLUSH_OFFSETS_MS.map(|offset_ms| start_ms + offset_ms);
+        let scheduled =
+            list_flush_offsets_ms(self.proposal.shard).map(|offset_ms| start_ms + offset_ms);
         scheduled
             .into_iter()
             .find(|at_ms| *at_ms > self.flushed_at_ms)

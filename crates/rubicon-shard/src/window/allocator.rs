@@ -13,9 +13,11 @@ use super::{
     size::{Size, compute_paced_fraction},
 };
 
-/// Under overload, a shard's inbound messages get one share for every this many shards, rounded up. A shard
-/// that is sent more builds a backlog, so back-pressure sheds that flood and spares other traffic.
+/// A shard's inbound messages get at least one share for every this many shards, rounded up.
 pub(super) const SHARDS_PER_INBOUND_SHARE: usize = 8;
+/// Beyond that, they may grow only until the demand is this part of the capacity, and shrink above it. A shard
+/// that is sent more builds a backlog, so back-pressure sheds that flood before other traffic has to queue.
+const FLOOD_UTILIZATION: f64 = 0.95;
 
 #[derive(Default)]
 struct Demand {
@@ -70,23 +72,21 @@ impl Allocator {
             .retain(|_, demand| now_ms.abs_diff(demand.chain_time_ms) < SILENCE_TIMEOUT_MS);
         let load = Load::new(&self.demands, now_ms);
         let (capacity, demand) = (capacity as f64, load.sum_work(f64::INFINITY));
-        let (external_work, inbound_work) = if demand > capacity {
+        let (max_external_work, max_inbound_work) = load.find_max_works();
+        let external_work = if demand > capacity {
             self.overloaded_until_ms = now_ms + 2 * TICK_MS;
-            (load.find_share(capacity), 0.0)
+            load.find_share(capacity)
         } else {
             // After an overload every shard may have a backlog, so they divide the spare capacity.
             // Otherwise any one of them may take all of it at once.
-            let add_spare = |work: f64| match self.is_overloaded(now_ms) {
-                true => work.max(1.0) * capacity / demand.max(1.0),
-                false => work + capacity - demand,
+            let raised_work = match self.is_overloaded(now_ms) {
+                true => max_external_work.max(1.0) * capacity / demand.max(1.0),
+                false => max_external_work + capacity - demand,
             };
-            let (external_work, inbound_work) = load.find_max_works();
-            let equal_share = load.find_equal_share(capacity);
-            (
-                add_spare(external_work).max(equal_share),
-                add_spare(inbound_work),
-            )
+            raised_work.max(load.find_equal_share(capacity))
         };
+        // Each further inbound message will bring its external too, so all of the demand grows with them.
+        let inbound_work = max_inbound_work * FLOOD_UTILIZATION * capacity / demand.max(1.0);
         Grant {
             external_work: external_work as u32,
             inbound_work: (external_work * load.inbound_share_count)
@@ -213,6 +213,16 @@ mod tests {
             grants.map(|grant| grant.inbound_work),
             [1_000, 1_600, 1_000]
         );
+    }
+
+    #[test]
+    fn flooded_shard_gets_the_inbound_work_at_which_the_demand_leaves_a_twentieth() {
+        let grants = [500, 900, 1_000, 1_500].map(|work| {
+            let mut allocator = create_allocator(&[work; 8]);
+            allocator.record_inbound_work(ShardId(3), 4 * work);
+            allocator.compute_grant(TICK_MS, 8_000).inbound_work
+        });
+        assert_eq!(grants, [4_500, 3_800, 3_800, 3_800]);
     }
 
     #[test]

@@ -7,7 +7,7 @@
 use rubicon_types::{MonotonicUs, TICK_MS};
 
 /// The part of a tick that is granted. The rest drains what a late tick has left.
-const TARGET_UTILIZATION: f64 = 0.9;
+const TARGET_UTILIZATION: f64 = 0.95;
 /// Below this utilization, the fixed costs of small jobs would distort a measurement.
 const MIN_UTILIZATION: f64 = 0.5;
 /// The time constant of the utilization, and the busy time that the nominal speed counts for.
@@ -108,7 +108,7 @@ mod tests {
 
     const THREAD_COUNT: usize = 4;
     /// The capacity of threads that do 1,000 work units per millisecond.
-    const NOMINAL_CAPACITY: u64 = 2_160_000;
+    const NOMINAL_CAPACITY: u64 = 2_280_000;
 
     fn create_meter() -> Meter {
         Meter::new(THREAD_COUNT, 4_000)

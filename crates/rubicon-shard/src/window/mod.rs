@@ -24,5 +24,5 @@ pub use announcer::GrantAnnouncer;
 pub use controller::{BindingLimit, InboundUsage, Window};
 pub use grant::{Grant, GrantTable};
 pub use meter::Meter;
-pub use size::{FLUSH_OFFSETS_MS, SIGNATURE_WORK, Size, compute_paced_fraction};
+pub use size::{FLUSH_COUNT, SIGNATURE_WORK, Size, compute_paced_fraction, list_flush_offsets_ms};
 pub use uplink::UplinkMeter;

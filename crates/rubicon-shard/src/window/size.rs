@@ -6,15 +6,29 @@ use std::{
 };
 
 use rubicon_engine::{Application, Executor, ExternalOf};
-use rubicon_types::{Limits, TICK_MS};
+use rubicon_types::{Limits, ShardId, TICK_MS};
 
-/// How long after a tick an owner flushes, besides at the next tick. The intervals shrink, so that
-/// little work remains for after the tick (`journal/incremental-builds.md`).
-pub const FLUSH_OFFSETS_MS: [u64; 3] = [220, 400, 545];
+/// The flushes of a tick, besides the one that seals the block.
+pub const FLUSH_COUNT: usize = 3;
+/// The last of those comes at least this long before the tick.
+const MIN_FLUSH_SLACK_MS: u64 = 20;
 /// The work of checking one external's signature in a large batch.
 pub const SIGNATURE_WORK: u64 = 25;
 /// The part of its window that an owner may spend at the start of a tick.
 const INITIAL_FRACTION: f64 = 1.0 / 3.0;
+
+/// How long after a tick the owner of `shard` flushes. The intervals shrink, so that little work remains
+/// for after the tick. The shards' flushes are staggered, so that a verifier's work arrives evenly
+/// (`journal/job-order.md`).
+pub fn list_flush_offsets_ms(shard: ShardId) -> [u64; FLUSH_COUNT] {
+    let get_earlier_slack_ms = |slack_ms: u64| slack_ms * 7 / 4 + 65;
+    let range_ms = get_earlier_slack_ms(MIN_FLUSH_SLACK_MS) - MIN_FLUSH_SLACK_MS;
+    // The reversed bits spread any number of consecutive shards evenly. Shard 0 gets medium times.
+    let phase = shard.0.reverse_bits().wrapping_add(144);
+    let last_ms = MIN_FLUSH_SLACK_MS + range_ms * u64::from(phase) / 256;
+    let middle_ms = get_earlier_slack_ms(last_ms);
+    [get_earlier_slack_ms(middle_ms), middle_ms, last_ms].map(|slack_ms| TICK_MS - slack_ms)
+}
 
 /// The part of its window that an owner may have spent `offset_ms` into a tick. Pacing leaves space
 /// for clients that arrive after a flood, and gives a lower grant the time to arrive.

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rubicon_engine::SliceContent;
-use rubicon_shard::{Event, Flush, window::FLUSH_OFFSETS_MS};
-use rubicon_types::{Header, TICK_MS};
+use rubicon_shard::{Event, Flush, window::list_flush_offsets_ms};
+use rubicon_types::{Header, ShardId, TICK_MS};
 
 use crate::fixture::{OWNER, Replica, STANDBY, START_MS, TestBatch, create_header, create_tip};
 
@@ -22,7 +22,10 @@ pub fn supply_batches(replica: &mut Replica, names: &[u8]) -> String {
 
 /// Runs flush `index` of the first tick; the last is at the tick.
 fn run_flush(replica: &mut Replica, index: usize, names: &[u8]) -> String {
-    let at_ms = FLUSH_OFFSETS_MS.get(index).copied().unwrap_or(TICK_MS);
+    let at_ms = list_flush_offsets_ms(ShardId(0))
+        .get(index)
+        .copied()
+        .unwrap_or(TICK_MS);
     assert_eq!(replica.advance_to(at_ms - 1), "");
     assert_eq!(replica.advance_to(at_ms), "TakeExternals");
     supply_batches(replica, names)
@@ -221,7 +224,7 @@ fn block_is_kept_for_six_ticks_while_many_shards_are_late_and_the_master_chain_r
 #[test]
 fn restarted_owner_does_not_seal_the_tick_in_which_it_started() {
     let mut replica = Replica::start_at(OWNER, TICK_MS + 100);
-    replica.advance_to(TICK_MS + FLUSH_OFFSETS_MS[0]);
+    replica.advance_to(TICK_MS + list_flush_offsets_ms(ShardId(0))[0]);
     let space = replica.block_space.unwrap();
     assert_eq!(
         (space.chain_time_ms, space.is_last_flush),

@@ -176,6 +176,45 @@ fn step_from_idle_to_three_quarters_of_the_capacity_is_not_throttled() {
     });
 }
 
+/// If all shards flush at the same times, the p99 is 750 ms.
+#[test]
+fn load_near_the_capacity_leaves_little_work_for_after_the_tick() {
+    for seed in 1..4 {
+        run_scenario(seed, create_parameters(100), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let load = Load {
+                ordinary_percent: 85,
+                duration_ms: 16 * TICK_MS,
+                ..Load::default()
+            };
+            let mut answers = run_load(cluster, load).await;
+            assert_eq!(answers.refusals, []);
+            let p99_ms = answers.compute_p99_ms();
+            assert!(p99_ms < 700, "p99 of the debits is {p99_ms} ms");
+        });
+    }
+}
+
+/// Ordinary traffic gets 95% of the capacity, and the flood at least 0.8 of that.
+#[test]
+fn flood_into_one_shard_gets_the_capacity_that_other_payments_leave() {
+    for seed in 1..4 {
+        run_scenario(seed, create_parameters(100), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            let start_ms = cluster.runtime.now_ms();
+            let load = Load {
+                ordinary_percent: 2,
+                flood_percent: 200,
+                duration_ms: 50 * TICK_MS,
+                ..Load::default()
+            };
+            assert_eq!(run_load(cluster, load).await.refusals, []);
+            let (_, rate) = measure_blocks(cluster, start_ms + 20 * TICK_MS, 30 * TICK_MS);
+            assert!(rate * 100 >= CAPACITY_PER_S * 76, "{rate} payments/s");
+        });
+    }
+}
+
 #[test]
 fn overload_keeps_the_cadence_and_the_throughput_whatever_the_nominal_speed() {
     for (nominal_percent, ordinary_percent) in [(100, 200), (50, 200), (400, 600)] {

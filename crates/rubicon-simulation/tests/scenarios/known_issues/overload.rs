@@ -33,7 +33,7 @@ fn long_flood_into_one_shard_gets_no_other_payment_refused() {
     run_scenario(1, create_parameters(100), async |cluster| {
         cluster.wait_for_blocks(4, 10_000).await;
         let load = Load {
-            ordinary_percent: 75,
+            ordinary_percent: 80,
             flood_percent: 300,
             duration_ms: 55 * TICK_MS,
             ..Load::default()
