@@ -15,20 +15,23 @@ use crate::{
 #[test]
 #[should_panic(expected = "a verifier that is 60 blocks behind stalls its shard")]
 fn needed_verifier_catches_up_within_five_seconds() {
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        warm_up(cluster, Traffic::default()).await;
-        set_round_trip(cluster, 450);
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        cluster.kill_node(verifiers[0]);
-        cluster.wait_for_blocks(60, 120_000).await;
-        cluster.kill_node(verifiers[1]);
-        cluster.sleep_ms(1_000).await;
-        cluster.start_node(verifiers[0]);
-        assert!(
-            shard_resumes_within(cluster, 5_000 + TICK_MS).await,
-            "a verifier that is 60 blocks behind stalls its shard for over 5 s"
-        );
-    });
+    for seed in 1..=3 {
+        run_scenario(seed, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            set_round_trip(cluster, 450);
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            cluster.kill_node(verifiers[0]);
+            cluster.wait_for_blocks(60, 120_000).await;
+            cluster.kill_node(verifiers[1]);
+            cluster.sleep_ms(1_000).await;
+            cluster.start_node(verifiers[0]);
+            assert!(
+                shard_resumes_within(cluster, 5_000 + TICK_MS).await,
+                "a verifier that is 60 blocks behind stalls its shard for over 5 s"
+            );
+            set_round_trip(cluster, 2);
+        });
+    }
 }
 
 /// history-3: on the slowest supported network, even a short stop takes over 5 s to recover from.
