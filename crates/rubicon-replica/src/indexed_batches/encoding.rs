@@ -131,8 +131,10 @@ mod tests {
 
     const SHARD_COUNT: u8 = 5;
 
+    type Restore = dyn Fn(&[u8]) -> Option<Bytes>;
+
     /// Returns a batch, its indexed form, and a function that restores one.
-    fn create_fixture() -> (Vec<u8>, Vec<u8>, impl Fn(&[u8]) -> Option<Bytes>) {
+    fn create_fixture() -> (Vec<u8>, Vec<u8>, Box<Restore>) {
         let mut random = StdRng::seed_from_u64(1);
         let batch = Vec::from_iter((0..7 + 40 * ADDRESS_BYTES).map(|_| random.random::<u8>()));
         let (prefix, addresses) = split_batch(&batch, 40);
@@ -148,7 +150,7 @@ mod tests {
                 indexes.iter().map(get_address).collect()
             })
         };
-        (batch, indexed, restore)
+        (batch, indexed, Box::new(restore))
     }
 
     #[test]
