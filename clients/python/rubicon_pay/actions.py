@@ -1,9 +1,11 @@
 """What a payment does. A new action is one subclass of BaseAction, exported in `__init__.py`."""
 
+import enum
+import re
 import struct
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, ClassVar, Self
 
 from .addresses import check_public_key, decode_address, encode_keys
@@ -16,17 +18,47 @@ MAX_BASIS_POINTS = 10_000
 _TRANSFER = struct.Struct("<32sQ")
 
 
-def _check_amount(amount: int) -> None:
-    if not (isinstance(amount, int) and 1 <= amount < 2**64):
-        raise ValueError(f"amount is {amount!r}; expected an integer from 1 to 2^64 - 1")
+def check_integer(name: str, value: int, max_value: int = 2**64 - 1) -> None:
+    """Raise ValueError unless `value` is from 1 to `max_value`."""
+    if not (isinstance(value, int) and 1 <= value <= max_value):
+        raise ValueError(f"{name} is {value!r}; expected an integer from 1 to {max_value}")
+
+
+def decode_id(name: str, text: str) -> bytes:
+    """Return the bytes of the id of a payment, hold or grant."""
+    if not re.fullmatch("[0-9a-fA-F]{64}", text):
+        raise ValueError(f"{name} is {text[:100]!r}; expected 64 hexadecimal digits")
+    return bytes.fromhex(text)
+
+
+class Counter(enum.Enum):
+    """What an action's sequence number counts."""
+
+    PAYMENTS = enum.auto()
+    KEYS = enum.auto()
+    HOLD = enum.auto()
+    GRANT = enum.auto()
+    CONTROL = enum.auto()
+
+
+# Another party signs their actions, which run on the affected account.
+DELEGATED_COUNTERS = (Counter.HOLD, Counter.GRANT, Counter.CONTROL)
+
+
+ACTION_CLASSES: dict[str, type["BaseAction"]] = {}
+"""By `json_field`."""
 
 
 class BaseAction(ABC):
     """The signed encoding and the JSON form of an action."""
 
     json_field: ClassVar[str]
-    has_named_counter: ClassVar[bool] = False
-    """Whether the sequence number comes from `get_named_sequence`."""
+    grant_id: str | None = None
+    """The grant under which another key signs it. Only transfers and refunds can have one."""
+
+    def __init_subclass__(cls) -> None:
+        if "json_field" in vars(cls):
+            ACTION_CLASSES[cls.json_field] = cls
 
     @abstractmethod
     def encode(self) -> bytes:
@@ -52,8 +84,25 @@ class BaseAction(ABC):
         """Return how many times the chain's fee is charged."""
         return 1
 
-    def get_named_sequence(self, account: Mapping[str, Any]) -> int:
-        """Return the next number of the action's named counter, from the account's JSON."""
+    def get_counter(self) -> Counter:
+        """Return what its sequence number counts."""
+        return Counter.PAYMENTS if self.grant_id is None else Counter.GRANT
+
+    def get_named_sequence(self, account: Mapping[str, Any]) -> int | None:
+        """Return the next number of a counter that is not PAYMENTS, from the account's JSON.
+
+        Without such a counter, return that of KEYS. None means that the grant is not active.
+        """
+        match self.get_counter():
+            case Counter.HOLD:
+                return 0
+            case Counter.CONTROL:
+                return int(account["next_control_sequence"])
+            case Counter.GRANT:
+                for grant in account["grants"]:
+                    if grant["id"] == str(self.grant_id).lower():
+                        return int(grant.get("next_sequence_decimal", grant["next_sequence"]))
+                return None
         return int(account["next_key_sequence"])
 
     def validate(self) -> bytes:
@@ -65,14 +114,16 @@ class BaseAction(ABC):
 
 @dataclass
 class Transfers(BaseAction):
-    """Pays each (address, amount) pair. Callers pass the plain sequence instead."""
+    """Pays each (address, amount) pair. Without `grant_id`, the plain sequence is enough."""
 
     pairs: Sequence[tuple[str, int]]
+    grant_id: str | None = None
     json_field = "transfers"
 
     def encode(self) -> bytes:
         transfers = [_TRANSFER.pack(decode_address(to), amount) for to, amount in self.pairs]
-        return bytes((0, len(transfers))) + b"".join(transfers)
+        head = b"\x00" if self.grant_id is None else b"\x0c" + decode_id("grant_id", self.grant_id)
+        return head + bytes((len(transfers),)) + b"".join(transfers)
 
     def to_json(self) -> object:
         return [{"to": to, "amount": str(amount)} for to, amount in self.pairs]
@@ -85,7 +136,7 @@ class Transfers(BaseAction):
         if not 1 <= len(self.pairs) <= MAX_TRANSFERS:
             raise ValueError(f"got {len(self.pairs)} transfers; expected 1 to {MAX_TRANSFERS}")
         for _, amount in self.pairs:
-            _check_amount(amount)
+            check_integer("amount", amount)
 
     def list_public_keys(self) -> Sequence[str]:
         return [to for to, _ in self.pairs]
@@ -156,7 +207,7 @@ class Mint(BaseAction):
         return cls(value["to"], int(value["amount"]))
 
     def check_fields(self) -> None:
-        _check_amount(self.amount)
+        check_integer("amount", self.amount)
 
     def list_public_keys(self) -> Sequence[str]:
         return [self.to]
@@ -180,7 +231,7 @@ class Burn(BaseAction):
         return cls(int(value))
 
     def check_fields(self) -> None:
-        _check_amount(self.amount)
+        check_integer("amount", self.amount)
 
 
 @dataclass(frozen=True)
@@ -190,7 +241,9 @@ class SetKeys(BaseAction):
     keys: Sequence[str]
     threshold: int
     json_field = "set_keys"
-    has_named_counter = True
+
+    def get_counter(self) -> Counter:
+        return Counter.KEYS
 
     def encode(self) -> bytes:
         return bytes([5, self.threshold]) + encode_keys(self.keys)
@@ -226,11 +279,12 @@ def normalize_action(action: Action) -> BaseAction:
 
 def decode_action(body: JsonObject) -> Action:
     """Return the action in a payment's JSON body."""
-    classes = BaseAction.__subclasses__()
-    for action_class in classes:
-        value = body.get(action_class.json_field)
+    for json_field, action_class in ACTION_CLASSES.items():
+        value = body.get(json_field)
         if value is not None and value is not False:
             action = action_class.from_json(value)
+            if "grant_id" in body:
+                # It raises TypeError for an action that has no such field.
+                return replace(action, grant_id=body["grant_id"])  # type: ignore[type-var]
             return action.pairs if isinstance(action, Transfers) else action
-    fields = ", ".join(action_class.json_field for action_class in classes)
-    raise ValueError(f"expected a body with one of {fields}")
+    raise ValueError(f"expected a body with one of {', '.join(ACTION_CLASSES)}")

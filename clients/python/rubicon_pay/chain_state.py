@@ -7,11 +7,11 @@ from collections import OrderedDict
 
 import grpc
 
-from .actions import BaseAction
+from .actions import Counter
 from .client import Client
-from .errors import ApiError
+from .errors import AccessError, ApiError
 from .generated.rubicon_pb2 import GetAccountRequest, GetAccountResponse
-from .orders import Signer
+from .orders import EncodedOrder
 from .stream import SERVICE_PATH
 
 MAX_RULES_AGE_S = 5
@@ -20,6 +20,7 @@ MAX_SEQUENCE_AGE_S = 30
 MAX_CACHED_SEQUENCES = 100_000
 MAX_CONCURRENT_READS = 64
 READ_TIMEOUT_S = 10
+_ACCESS_CODES = (grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.PERMISSION_DENIED)
 
 
 class ChainState:
@@ -44,14 +45,14 @@ class ChainState:
         age_s = time.monotonic() - self._rules_time
         return self._chain_time_ms + int(1000 * age_s) if age_s < MAX_RULES_AGE_S else None
 
-    def get_next_sequence(self, sender: bytes) -> int | None:
-        """Return the sender's recent next sequence number, or None if it needs a fetch."""
-        sequence, fetch_time = self._sequences.get(sender, (0, -math.inf))
+    def get_next_sequence(self, counter_id: bytes) -> int | None:
+        """Return the counter's recent next sequence number, or None if it needs a fetch."""
+        sequence, fetch_time = self._sequences.get(counter_id, (0, -math.inf))
         return sequence if time.monotonic() - fetch_time < MAX_SEQUENCE_AGE_S else None
 
-    def forget_sequence(self, sender: bytes) -> None:
-        """Make the next payment of `sender` read its account."""
-        self._sequences.pop(sender, None)
+    def forget_sequence(self, counter_id: bytes) -> None:
+        """Make the counter's next payment read its account."""
+        self._sequences.pop(counter_id, None)
 
     def forget_rules(self) -> None:
         """Make the next payment read the fee and the time."""
@@ -71,32 +72,47 @@ class ChainState:
         self.fee, self._chain_time_ms = int(chain["fee"]), time_ms
         self._rules_time = time.monotonic()
 
-    async def fetch_next_sequence(self, sender: bytes) -> int | None:
-        """Return the next sequence number, or None if the account does not exist."""
-        if (sequence := self.get_next_sequence(sender)) is not None:
+    async def fetch_next_sequence(self, order: EncodedOrder) -> int | None:
+        """Return the next number of the order's account or grant, or None if there is no such."""
+        if (sequence := self.get_next_sequence(order.counter_id)) is not None:
             return sequence
-        request = GetAccountRequest(address=sender, allow_stale=True)
+        if order.named_action:
+            sequence = await self.fetch_named_sequence(order)
+        else:
+            account = await self._read_account(order.signer.sender)
+            sequence = account.next_sequence if account.exists else None
+        if sequence is not None:
+            self._sequences[order.counter_id] = sequence, time.monotonic()
+            self._sequences.move_to_end(order.counter_id)
+            if len(self._sequences) > MAX_CACHED_SEQUENCES:
+                self._sequences.popitem(last=False)
+        return sequence
+
+    async def _read_account(self, address: bytes) -> GetAccountResponse:
+        request = GetAccountRequest(address=address, allow_stale=True)
+        token = self._client.token
+        metadata = (("authorization", f"Bearer {token}"),) if token else None
         try:
             async with self._read_slots:
                 account: GetAccountResponse = await self._get_account(
-                    request, timeout=READ_TIMEOUT_S
+                    request, timeout=READ_TIMEOUT_S, metadata=metadata
                 )
         except grpc.aio.AioRpcError as error:
-            raise ApiError(
-                f"GetAccount failed with {error.code().name}: {error.details()}"
-            ) from None
-        if not account.exists:
-            return None
-        self._sequences[sender] = account.next_sequence, time.monotonic()
-        self._sequences.move_to_end(sender)
-        if len(self._sequences) > MAX_CACHED_SEQUENCES:
-            self._sequences.popitem(last=False)
-        return account.next_sequence
+            error_class = AccessError if error.code() in _ACCESS_CODES else ApiError
+            message = f"GetAccount failed with {error.code().name}: {error.details()}"
+            raise error_class(message) from None
+        return account
 
-    async def fetch_named_sequence(self, signer: Signer, action: BaseAction | None) -> int:
-        """Return the next number of the counter of `action`, or else of the key counter."""
+    async def fetch_named_sequence(self, order: EncodedOrder) -> int | None:
+        """Return the next number of the order's named counter, or else of the key counter.
+
+        None means that the account or its grant does not exist. Only a freeze can create one.
+        """
         async with self._read_slots:
             account = await asyncio.to_thread(
-                self._client.get_account, signer.account, allow_stale=True
+                self._client.get_account, order.signer.account, allow_stale=True
             )
+        if not (account["exists"] or order.counter is Counter.CONTROL):
+            return None
+        action = order.named_action
         return action.get_named_sequence(account) if action else account["next_key_sequence"]

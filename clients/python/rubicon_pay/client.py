@@ -15,13 +15,14 @@ from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass, field, replace
 from http.client import HTTPConnection, HTTPException, HTTPSConnection
-from typing import IO, cast
+from typing import IO, Literal, cast
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .actions import Action, JsonObject, normalize_action
+from .actions import DELEGATED_COUNTERS, Action, Counter, JsonObject, SetKeys, normalize_action
 from .addresses import get_address, get_fee_pool
-from .errors import ApiError, HistoryDroppedError
+from .delegation import Authorize
+from .errors import AccessError, ApiError, HistoryDroppedError
 from .generated import openapi
 from .payment import Payment, compute_default_max_fee
 
@@ -49,6 +50,8 @@ def _check_answer(url: str, answer: object, *, is_success: bool = True) -> JsonO
         raise ApiError(f"{url}: the response is {answer!r}; expected a JSON object")
     if answer.get("error") == "history_dropped":
         raise HistoryDroppedError(answer)
+    if answer.get("error") in ("unauthenticated", "forbidden"):
+        raise AccessError(f"{url}: {answer.get('message')}")
     if "error" in answer or not (is_success or _is_payment_result(answer)):
         raise ApiError(f"{url}: {answer.get('message', answer)}")
     return answer
@@ -70,6 +73,24 @@ def _read_answer(url: str, open_response: Callable[[], IO[bytes]]) -> JsonObject
     except (OSError, HTTPException, ValueError) as error:
         raise ApiError(f"{url}: {error}") from error
     return _check_answer(url, answer, is_success=is_success)
+
+
+def _iterate_lines(request: urllib.request.Request, prefix: bytes) -> Iterator[JsonObject]:
+    """Yield the checked object in each line of an endless response that starts with `prefix`."""
+    url = request.full_url
+    try:
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_S) as response:
+            for line in response:
+                if line.startswith(prefix):
+                    yield _check_answer(url, json.loads(line[len(prefix) :]))
+    except urllib.error.HTTPError as error:
+        refusal = error
+        # This raises the error in the body, if there is one.
+        _read_answer(url, lambda: refusal)
+        raise ApiError(f"{url}: {error}") from error
+    except (OSError, HTTPException, ValueError) as error:
+        raise ApiError(f"{url}: {error}") from error
+    raise ApiError(f"{url}: the stream ended")
 
 
 def _create_unknown_result(body: JsonObject, message: str) -> JsonObject:
@@ -169,8 +190,10 @@ class _SequenceAllocator:
                 raise timeout_error
             state = self._state
             is_exhausted = state["next_sequence"] == 2**64 - 1
-            if uses_key_sequence := is_exhausted or base_action.has_named_counter:
-                sequence = base_action.get_named_sequence(state)
+            counter = base_action.get_counter()
+            if is_named := is_exhausted or counter is not Counter.PAYMENTS:
+                if (sequence := base_action.get_named_sequence(state)) is None:
+                    raise ValueError(f"the account has no active grant {base_action.grant_id}")
                 allow_gaps, order = False, _SendOrder()
             else:
                 sequence = max(self._next_sequence, state["next_sequence"])
@@ -189,7 +212,7 @@ class _SequenceAllocator:
             reference,
             allow_gaps,
             max_fee,
-            uses_key_sequence,
+            is_named and counter not in DELEGATED_COUNTERS,
             secrets.randbits(64),
         )
         return payment, order
@@ -314,9 +337,17 @@ class _BatchPayer:
 class Client:
     """Calls one gateway, which verifies every result. This client trusts it to do so."""
 
-    def __init__(self, url: str = "http://127.0.0.1:7700", chain_id: str | None = None) -> None:
-        """Connect. Raise ApiError if `chain_id` is given and the gateway serves another chain."""
-        self.url = url.rstrip("/")
+    def __init__(
+        self,
+        url: str = "http://127.0.0.1:7700",
+        chain_id: str | None = None,
+        token: str | None = None,
+    ) -> None:
+        """Connect. Raise ApiError if `chain_id` is given and the gateway serves another chain.
+
+        `token` is the read token. Assign to that attribute to renew it.
+        """
+        self.url, self.token = url.rstrip("/"), token
         # An account has an allocator only while it has payments in progress.
         self._allocators = weakref.WeakValueDictionary[str, _SequenceAllocator]()
         self._allocators_lock = threading.Lock()
@@ -390,14 +421,28 @@ class Client:
 
     def watch_account(self, address: str, cursor: str = "") -> Iterator[openapi.StatementJson]:
         """Yield statement pages as they arise. After an ApiError, resume from `next_cursor`."""
-        url = f"{self.url}/v1/accounts/{address}/events?cursor={cursor}"
-        try:
-            with urllib.request.urlopen(url, timeout=REQUEST_TIMEOUT_S) as response:
-                for page in (json.loads(line[5:]) for line in response if line[:5] == b"data:"):
-                    yield cast(openapi.StatementJson, _check_answer(url, page))
-        except (OSError, HTTPException, ValueError) as error:
-            raise ApiError(f"{url}: {error}") from error
-        raise ApiError(f"{url}: the stream ended")
+        request = self._create_request(f"/v1/accounts/{address}/events?cursor={cursor}")
+        return cast(Iterator[openapi.StatementJson], _iterate_lines(request, b"data:"))
+
+    def watch_feed(
+        self, accounts: Iterable[str] | Literal["all"], cursor: str = "", from_time_ms: int = 0
+    ) -> Iterator[openapi.FeedPageJson]:
+        """Yield the pages of `docs/feed.md`. After an ApiError, resume from `next_cursor`."""
+        scope = {"all_accounts": True} if accounts == "all" else {"accounts": list(accounts)}
+        request = self._create_request("/v1/feed")
+        request.data = json.dumps(
+            {"cursor": cursor, "from_time_ms": from_time_ms, **scope}
+        ).encode()
+        request.add_header("Content-Type", "application/json")
+        return cast(Iterator[openapi.FeedPageJson], _iterate_lines(request, b""))
+
+    def create_authorization(self, to: str, amount: int, duration_s: int) -> Authorize:
+        """Return the action that reserves `amount` for `to`, with that account's current keys."""
+        payee = self.get_account(to)
+        if payee["is_closed"]:
+            raise ValueError(f"the payee {to} is closed")
+        key_set = payee.get("key_set")
+        return Authorize(to, amount, duration_s, SetKeys.from_json(key_set) if key_set else None)
 
     def submit_payment(self, body: JsonObject, timeout_s: float = SUBMIT_TIMEOUT_S) -> JsonObject:
         """Resend a signed payment until it has a result that a resend cannot change.
@@ -470,6 +515,8 @@ class Client:
     ) -> JsonObject:
         """Like `send_payment`, for any action of an account that `keys` control."""
         normalize_action(action).validate()
+        # A hold has only one sequence number.
+        is_final = normalize_action(action).get_counter() is Counter.HOLD
         allocator = self._get_allocator(account)
         deadline = time.monotonic() + SUBMIT_TIMEOUT_S
         results: list[JsonObject] = []
@@ -482,7 +529,7 @@ class Client:
                     results[0] = self._submit_in_order(body, SUBMIT_TIMEOUT_S, order)
                 finally:
                     order.sent.set()
-                if results[0]["status"] != "superseded" or time.monotonic() > deadline:
+                if results[0]["status"] != "superseded" or is_final or time.monotonic() > deadline:
                     return results[0]
 
     def collect_fees(self, account: str, keys: Sequence[Ed25519PrivateKey]) -> JsonObject:
@@ -545,6 +592,12 @@ class Client:
         }
         return self._send_request(f"{path}?{urllib.parse.urlencode(values)}")
 
+    def _create_request(self, path: str) -> urllib.request.Request:
+        request = urllib.request.Request(self.url + path)
+        if self.token:
+            request.add_unredirected_header("Authorization", f"Bearer {self.token}")
+        return request
+
     def _send_request(
         self,
         path: str,
@@ -552,7 +605,7 @@ class Client:
         order: _SendOrder | None = None,
         timeout_s: float = REQUEST_TIMEOUT_S,
     ) -> JsonObject:
-        request = urllib.request.Request(self.url + path)
+        request = self._create_request(path)
         if body is not None:
             data = json.dumps(body).encode()
             request.data = order.iterate_body(data) if order else data

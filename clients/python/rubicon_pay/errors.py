@@ -7,6 +7,10 @@ class ApiError(Exception):
     """A request got no answer. A payment in it may still execute."""
 
 
+class AccessError(ApiError):
+    """A read needs a token that is valid and covers it (`docs/privacy.md`)."""
+
+
 class HistoryDroppedError(Exception):
     """A recovery has undone statement entries. It is no ApiError, because a retry cannot help.
 

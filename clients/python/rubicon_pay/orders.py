@@ -1,5 +1,6 @@
 """What a caller asks a payer to do, and the keys that sign it."""
 
+import copy
 import struct
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -8,9 +9,16 @@ from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from nacl.bindings import crypto_sign
 
-from .actions import MAX_KEYS, Action, normalize_action
+from .actions import MAX_KEYS, Action, BaseAction, Counter, decode_id, normalize_action
 from .addresses import decode_address, encode_keys, get_address
-from .payment import MAX_REFERENCE_BYTES, SIGNING_PREFIX, encode_content, encode_reference
+from .payment import (
+    ALLOW_GAPS,
+    HAS_NAMED_COUNTER,
+    MAX_REFERENCE_BYTES,
+    SIGNING_PREFIX,
+    encode_content,
+    encode_reference,
+)
 
 MAX_IDEMPOTENCY_KEY_BYTES = 255
 SIGNATURE_BYTES = 64
@@ -67,15 +75,33 @@ def check_idempotency_key(key: str) -> None:
 
 
 class EncodedOrder:
-    """A validated copy of an order, which later changes of the caller's objects do not affect."""
+    """A validated copy of an order, which later changes of the caller's objects do not affect.
 
-    __slots__ = ("action", "digest", "fee_count", "max_fee", "named_action", "reference", "signer")
+    Orders with one `counter_id` share their sequence numbers. `flags` are those of its payment.
+    """
+
+    __slots__ = (
+        "action",
+        "counter",
+        "counter_id",
+        "digest",
+        "fee_count",
+        "flags",
+        "max_fee",
+        "named_action",
+        "reference",
+        "signer",
+    )
 
     def __init__(self, order: Order) -> None:
         _, self.signer, action, reference, self.max_fee = order
         action = normalize_action(action)
         action.check_fields()
-        self.named_action = action if action.has_named_counter else None
+        self.counter = action.get_counter()
+        self.counter_id, self.flags = self.signer.sender, ALLOW_GAPS
+        self.named_action: BaseAction | None = None
+        if self.counter is not Counter.PAYMENTS:
+            self._set_named_counter(action)
         self.fee_count = action.count_fees()
         self.reference = encode_reference(reference)
         if (length := len(self.reference)) > MAX_REFERENCE_BYTES:
@@ -90,3 +116,11 @@ class EncodedOrder:
             raise ValueError(f"{message}: {error}") from None
         # It omits the signers, so that a retry may use the account's new keys.
         self.digest = blake3(template).digest()
+
+    def _set_named_counter(self, action: BaseAction) -> None:
+        self.named_action, self.flags = copy.copy(action), HAS_NAMED_COUNTER
+        if action.grant_id is None:
+            self.counter_id += self.counter.name.encode()
+        else:
+            self.counter_id += decode_id("grant_id", action.grant_id)
+            self.flags |= ALLOW_GAPS

@@ -42,6 +42,7 @@ class AsyncPayer:
         url: str = DEFAULT_URL,
         *,
         chain_id: str | None = None,
+        token: str | None = None,
         timeout_s: float = 60,
         lifetime_s: float = 30,
         max_pending_mib: float = 32,
@@ -65,13 +66,13 @@ class AsyncPayer:
         # Both are in the order of their deadlines.
         self._unanswered: OrderedDict[Call, None] = OrderedDict()
         self._waiting: OrderedDict[Call, asyncio.Future[None]] = OrderedDict()
-        self._is_open = False
+        self._token, self._is_open = token, False
 
     async def __aenter__(self) -> Self:
         """Open the store. Raise ApiError if the gateway is unreachable or has another chain."""
         async with contextlib.AsyncExitStack() as stack:
             channel = await stack.enter_async_context(open_channel(self._url))
-            self.client = await asyncio.to_thread(Client, self._url, self._chain_id)
+            self.client = await asyncio.to_thread(Client, self._url, self._chain_id, self._token)
             self._store = Store(self._store_path)
             stack.push_async_callback(self._store.close)
             await self._store.initialize(bytes.fromhex(self.client.chain_id), self._timeout_s)
@@ -207,6 +208,7 @@ class Payer:
         url: str = DEFAULT_URL,
         *,
         chain_id: str | None = None,
+        token: str | None = None,
         timeout_s: float = 60,
         lifetime_s: float = 30,
         max_pending_mib: float = 32,
@@ -216,6 +218,7 @@ class Payer:
             store_path,
             url,
             chain_id=chain_id,
+            token=token,
             timeout_s=timeout_s,
             lifetime_s=lifetime_s,
             max_pending_mib=max_pending_mib,

@@ -8,11 +8,11 @@ from typing import Self
 from blake3 import blake3
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from .actions import Action, JsonObject, decode_action, normalize_action
+from .actions import DELEGATED_COUNTERS, Action, JsonObject, decode_action, normalize_action
 from .addresses import decode_address, encode_keys, get_address
 
 SIGNING_PREFIX = b"\x12rubicon-payment-v1"
-ALLOW_GAPS, HAS_SIGNERS, HAS_MAX_FEE, USES_KEY_SEQUENCE, HAS_NONCE = 1, 2, 4, 8, 16
+ALLOW_GAPS, HAS_SIGNERS, HAS_MAX_FEE, HAS_NAMED_COUNTER, HAS_NONCE = 1, 2, 4, 8, 16
 DEFAULT_MAX_FEE_FACTOR = 2
 MAX_REFERENCE_BYTES = 64
 _HEADER = struct.Struct("<BB32sQQB")
@@ -40,7 +40,7 @@ def encode_content(
     signers: bytes,
     flags: int,
 ) -> bytes:
-    """Return what a payment's id covers. `flags` needs only ALLOW_GAPS and USES_KEY_SEQUENCE."""
+    """Return what a payment's id covers. `flags` needs only ALLOW_GAPS and HAS_NAMED_COUNTER."""
     body = reference
     if max_fee is not None:
         flags |= HAS_MAX_FEE
@@ -107,6 +107,8 @@ class Payment:
 
     def encode(self, sender: bytes, signers: Sequence[str] = ()) -> bytes:
         """Return the content that the payment id covers."""
+        action = normalize_action(self.transfers)
+        has_named_counter = self.uses_key_sequence or action.get_counter() in DELEGATED_COUNTERS
         return encode_content(
             sender,
             self.sequence,
@@ -114,9 +116,9 @@ class Payment:
             encode_reference(self.reference),
             self.max_fee,
             self.nonce,
-            normalize_action(self.transfers).encode(),
+            action.encode(),
             encode_keys(signers) if signers else b"",
-            self.allow_gaps * ALLOW_GAPS | self.uses_key_sequence * USES_KEY_SEQUENCE,
+            self.allow_gaps * ALLOW_GAPS | has_named_counter * HAS_NAMED_COUNTER,
         )
 
     def sign(self, chain_id: str, key: Ed25519PrivateKey) -> JsonObject:
@@ -155,4 +157,6 @@ class Payment:
         if self.uses_key_sequence:
             body["uses_key_sequence"] = True
         action = normalize_action(self.transfers)
+        if action.grant_id is not None:
+            body["grant_id"] = action.grant_id
         return body | {action.json_field: action.to_json()}

@@ -14,12 +14,13 @@ from typing import TypeVar
 import grpc
 from blake3 import blake3
 
+from .actions import Counter
 from .chain_state import ChainState
 from .client import Client
-from .errors import ApiError, IdempotencyConflictError
+from .errors import AccessError, ApiError, IdempotencyConflictError
 from .generated import rubicon_pb2 as proto
 from .orders import EncodedOrder
-from .payment import ALLOW_GAPS, USES_KEY_SEQUENCE, compute_default_max_fee, encode_content
+from .payment import ALLOW_GAPS, HAS_NAMED_COUNTER, compute_default_max_fee, encode_content
 from .results import EXECUTED_STATUSES, VOID_STATUSES, Result, convert_result, convert_stored_result
 from .store import Row, Store, is_busy
 from .stream import SubmitStream
@@ -167,10 +168,10 @@ class Pipeline:
             for call, answer in transaction.answers:
                 self._finish_call(call, answer)
             for call, order in transaction.fetches:
-                if (sender := order.signer.sender) not in self._fetching:
-                    self._fetching[sender] = []
-                    self.start_task(self._fetch_state(sender))
-                self._fetching[sender].append((call, order))
+                if order.counter_id not in self._fetching:
+                    self._fetching[order.counter_id] = []
+                    self.start_task(self._fetch_state(order.counter_id))
+                self._fetching[order.counter_id].append((call, order))
 
     async def _commit_batch(
         self, calls: list[Call], executed: list[tuple[Call, proto.PaymentResult]]
@@ -193,10 +194,10 @@ class Pipeline:
             return
         for count, call in enumerate(list(itertools.islice(self._queue, MAX_BATCH_SIZE)), 1):
             order = call.order
-            if order and not order.named_action and order.signer.sender in next_sequences:
-                sequence = next_sequences[order.signer.sender]
-                next_sequences[order.signer.sender] = sequence + 1
-                call.draft = sequence, *self._sign_payment(order, sequence, ALLOW_GAPS, time_ms)
+            if order and order.counter_id in next_sequences:
+                sequence = next_sequences[order.counter_id]
+                next_sequences[order.counter_id] = sequence + 1
+                call.draft = sequence, *self._sign_payment(order, sequence, order.flags, time_ms)
             if count % DRAFTS_PER_STEP == 0:
                 await asyncio.sleep(0)
 
@@ -212,7 +213,9 @@ class Pipeline:
         result = call.result if row and row.id == call.id else None
         if row and row.result is not None:
             result = proto.PaymentResult.FromString(row.result)
-        elif row and result and not order:
+        elif row and result and (not order or _is_hold_ended(order, result)):
+            if order:
+                result.reason = proto.REASON_NOT_PERMITTED
             transaction.set_row(key, Row(row.digest, row.id, b"", result.SerializeToString()))
         elif call.is_abandoned():
             transaction.answers.append((call, call.create_undecided_result("")))
@@ -235,17 +238,17 @@ class Pipeline:
         if allocation := call.exact_sequence:
             call.exact_sequence = None
             return allocation
-        if order.named_action:
-            return None
-        sender = order.signer.sender
-        if (sequence := transaction.next_sequences.get(sender)) is None:
-            sequence = self._state.get_next_sequence(sender)
+        if not order.flags & ALLOW_GAPS:
+            return (0, order.flags) if order.counter is Counter.HOLD else None
+        counter_id = order.counter_id
+        if (sequence := transaction.next_sequences.get(counter_id)) is None:
+            sequence = self._state.get_next_sequence(counter_id)
             if sequence is None or sequence >= MAX_GAP_SEQUENCE:
                 return None
-            sequence = max(sequence, self._store.read_next_sequence(sender))
-        transaction.next_sequences[sender] = sequence + 1
+            sequence = max(sequence, self._store.read_next_sequence(counter_id))
+        transaction.next_sequences[counter_id] = sequence + 1
         # With gaps, a payment that is refused or never sent cannot block its successors.
-        return sequence, ALLOW_GAPS
+        return sequence, order.flags
 
     def _sign_order(
         self,
@@ -259,9 +262,9 @@ class Pipeline:
             transaction.fetches.append((call, order))
             return
         sequence, flags = allocation
-        if draft and flags == ALLOW_GAPS and draft[0] >= sequence:
+        if draft and flags & ALLOW_GAPS and draft[0] >= sequence:
             _, call.id, call.payment = draft
-            transaction.next_sequences[order.signer.sender] = draft[0] + 1
+            transaction.next_sequences[order.counter_id] = draft[0] + 1
         else:
             call.id, call.payment = self._sign_payment(order, sequence, flags, time_ms)
         call.result = None
@@ -289,37 +292,44 @@ class Pipeline:
         payment_id = blake3(self._chain_id + content).digest()
         return payment_id, content + signer.sign_id(payment_id)
 
-    async def _fetch_state(self, sender: bytes) -> None:
-        """Read what the waiting calls of `sender` need, and queue them again."""
-        waiting, failure = self._fetching[sender], None
-        is_unknown_sender = False
+    async def _fetch_state(self, counter_id: bytes) -> None:
+        """Read what the waiting calls of one counter need, and queue them again."""
+        waiting, has_counter = self._fetching[counter_id], True
+        failure: Exception | None = None
         try:
             await self._state.fetch_rules()
-            sequence = await self._state.fetch_next_sequence(sender)
-            is_unknown_sender = sequence is None
             for call, order in waiting:
-                if sequence is not None:
-                    await self._fetch_exact_sequence(call, order, sequence)
+                has_counter = has_counter and await self._fetch_sequence(call, order)
             self._last_error = ""
+        except AccessError as error:
+            failure = error
         except ApiError as error:
             self._last_error = str(error)
             await asyncio.sleep(RETRY_DELAY_S)
         except Exception as error:
             failure = error
-        for call, _ in self._fetching.pop(sender):
-            if failure or is_unknown_sender:
-                refusal = Result(call.key, "refused", None, reason="unknown_sender")
-                self._finish_call(call, failure or refusal)
+        for call, order in self._fetching.pop(counter_id):
+            if failure or not has_counter:
+                reason = "not_permitted" if order.counter is Counter.GRANT else "unknown_sender"
+                self._finish_call(call, failure or Result(call.key, "refused", None, reason=reason))
             else:
                 self.enqueue_call(call)
 
-    async def _fetch_exact_sequence(self, call: Call, order: EncodedOrder, sequence: int) -> None:
-        if order.named_action or sequence == EXHAUSTED_SEQUENCE:
-            sequence = await self._state.fetch_named_sequence(order.signer, order.named_action)
-            call.exact_sequence = sequence, USES_KEY_SEQUENCE
-        elif sequence >= MAX_GAP_SEQUENCE:
-            call.exact_sequence = sequence, 0
-            self._state.forget_sequence(order.signer.sender)
+    async def _fetch_sequence(self, call: Call, order: EncodedOrder) -> bool:
+        """Return False if the order's account or grant does not exist."""
+        if order.counter is Counter.HOLD:
+            return True
+        if order.flags & ALLOW_GAPS:
+            sequence = await self._state.fetch_next_sequence(order)
+            if sequence is None or sequence < MAX_GAP_SEQUENCE:
+                return sequence is not None
+            self._state.forget_sequence(order.counter_id)
+            if sequence < EXHAUSTED_SEQUENCE:
+                call.exact_sequence = sequence, order.flags & ~ALLOW_GAPS
+                return True
+        if (sequence := await self._state.fetch_named_sequence(order)) is not None:
+            call.exact_sequence = sequence, HAS_NAMED_COUNTER
+        return sequence is not None
 
     def _handle_result(self, call: Call, result: proto.PaymentResult) -> None:
         status = result.status
@@ -330,7 +340,7 @@ class Pipeline:
             return
         if status in VOID_STATUSES:
             if call.order:
-                self._state.forget_sequence(call.order.signer.sender)
+                self._state.forget_sequence(call.order.counter_id)
             if status == proto.PAYMENT_STATUS_EXPIRED:
                 self._state.forget_rules()
             call.result = result
@@ -349,6 +359,11 @@ class Pipeline:
 
 def _pop_items(queue: deque[T], max_count: int) -> list[T]:
     return [queue.popleft() for _ in range(min(len(queue), max_count))]
+
+
+def _is_hold_ended(order: EncodedOrder, result: proto.PaymentResult) -> bool:
+    """Return whether another capture or void has used the hold's only sequence number."""
+    return order.counter is Counter.HOLD and result.status == proto.PAYMENT_STATUS_SUPERSEDED
 
 
 def _can_resend_help(call: Call, result: proto.PaymentResult) -> bool:

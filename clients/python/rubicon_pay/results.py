@@ -55,7 +55,7 @@ def convert_result(key: str, payment_id: bytes, result: proto.PaymentResult) -> 
 
 
 def convert_stored_result(key: str, payment_id: bytes, result: proto.PaymentResult) -> Result:
-    """Describe a decided key. Only a cancellation stores a result that is no execution."""
+    """Describe a decided key. A stored result that is no execution means `cancelled`."""
     if result.status in EXECUTED_STATUSES:
         return convert_result(key, payment_id, result)
-    return Result(key, "cancelled", False, payment_id.hex())
+    return Result(key, "cancelled", False, payment_id.hex(), _REASON_NAMES.get(result.reason))

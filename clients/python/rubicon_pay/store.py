@@ -126,10 +126,10 @@ class Store:
         )
         return {row[0]: Row._make(row[1:]) for row in rows}
 
-    def read_next_sequence(self, sender: bytes) -> int:
-        """Return the number after the last one that any process allocated for `sender`."""
+    def read_next_sequence(self, counter_id: bytes) -> int:
+        """Return the number after the last one that any process allocated for the counter."""
         query = "SELECT next_sequence FROM accounts WHERE address = ?"
-        row = self._connection.execute(query, [sender]).fetchone()
+        row = self._connection.execute(query, [counter_id]).fetchone()
         return int(row[0]) if row else 0
 
     def commit_changes(

@@ -10,6 +10,7 @@ from pathlib import Path
 from rubicon_pay import Client
 
 Devnet = tuple[Client, Path]
+PrivateDevnet = tuple[Devnet, Callable[[str], str]]
 WAIT_TIMEOUT_S = 120
 
 

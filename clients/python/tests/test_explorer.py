@@ -16,8 +16,20 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from playwright.sync_api import Locator, Page, Route, ViewportSize, expect, sync_playwright
 
-from processes import Devnet, pause_processes
-from rubicon_pay import Burn, Mint, Payment, SetKeys, get_address, read_key_file
+from processes import Devnet, PrivateDevnet, pause_processes
+from rubicon_pay import (
+    Burn,
+    Capture,
+    Freeze,
+    Grant,
+    Mint,
+    Payment,
+    Refund,
+    SetKeys,
+    Transfers,
+    get_address,
+    read_key_file,
+)
 
 CHROMIUM = shutil.which("chromium")
 PHONE: ViewportSize = {"width": 390, "height": 800}
@@ -101,6 +113,58 @@ def test_pages_link_to_each_other_and_survive_a_reload(devnet: Devnet, page: Pag
     details.get_by_role("link", name="Shard").first.click()
     expect(details.locator("[data-column=payments]").first).to_be_visible()
     check_layout(page, "shard")
+
+
+def test_holds_grants_and_freezes_are_shown(devnet: Devnet, page: Page) -> None:
+    client = devnet[0]
+    rider_key, taxi_key = (read_key_file(devnet[1] / f"{index}.key") for index in (14, 15))
+    rider, taxi = get_address(rider_key), get_address(taxi_key)
+    authorization = client.create_authorization(taxi, 3000, 7200)
+    hold_id, _ = (client.send_action(rider, [rider_key], authorization)["id"] for _ in range(2))
+    fare_id = client.send_action(rider, [taxi_key], Capture(hold_id, taxi, 1850))["id"]
+    client.send_action(taxi, [taxi_key], Refund(fare_id, rider, 200))
+    grant_id = client.send_action(rider, [rider_key], Grant(taxi, 1500, 86_400, taxi))["id"]
+    bill_id = client.send_action(rider, [taxi_key], Transfers([(taxi, 999)], grant_id))["id"]
+    controller = read_key_file(devnet[1] / "controller.key")
+    client.send_action(rider, [controller], Freeze(), "<i>case 17</i>")
+
+    details = look_up_text(page, rider)
+    expect(details.locator("p", has_text="Frozen")).to_contain_text("<i>case 17</i>")
+    expect(get_field(page, "Available")).to_have_text("9,999,999,943.45 USD")
+    expect(details.locator("[data-column=held]")).to_have_text(["30.00 USD"])
+    expect(details.locator("[data-column=remaining]")).to_have_text(["5.00 USD"])
+    expect(details.get_by_text("hold of 30.00 USD")).to_have_count(2)
+    check_layout(page, "delegations")
+    look_up_text(page, fare_id)
+    expect(get_field(page, "Amount")).to_have_text("18.50 USD")
+    expect(details.locator("[data-column=kind]").last).to_have_text("refund")
+    get_field(page, "Hold").get_by_role("link").click()
+    expect(get_field(page, "Duration")).to_have_text("2 hours")
+    expect(details.locator("[data-column=kind]").last).to_have_text("capture")
+    check_layout(page, "authorization")
+    look_up_text(page, bill_id)
+    get_field(page, "Under grant").get_by_role("link").click()
+    expect(get_field(page, "Limit")).to_have_text("15.00 USD per 1 day")
+    check_layout(page, "grant")
+
+
+def test_private_pages_ask_for_a_token(private_devnet: PrivateDevnet, page: Page) -> None:
+    (client, directory), create_token = private_devnet
+    key, recipient = read_key_file(directory / "0.key"), create_address()
+    client.token = create_token(get_address(key))
+    client.send_payment(key, recipient, 4321, "invoice 7")
+    page.goto(client.url)
+    expect(page.locator("#health")).to_have_text(HEALTHY)
+    expect(page.locator("#token")).to_be_hidden()
+    expect(look_up_text(page, recipient)).to_contain_text("enter a valid read token")
+    check_layout(page, "private")
+    page.fill("#token", create_token(recipient))
+    page.press("#token", "Enter")
+    expect(page.locator("#page")).to_contain_text("Balance 43.21 USD")
+    with page.expect_download() as download:
+        page.get_by_role("link", name="Download CSV").click()
+    assert "invoice 7" in download.value.path().read_text()
+    expect(look_up_text(page, get_address(key))).to_contain_text("does not cover it")
 
 
 def test_amounts_and_references_are_exact(devnet: Devnet, page: Page) -> None:

@@ -9,7 +9,7 @@ from bech32m.codecs import CHARSET, Encoding, bech32_encode, convertbits
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from rubicon_pay import JsonObject, Payment, Signer, decode_address, encode_address, get_fee_pool
-from rubicon_pay.actions import BaseAction
+from rubicon_pay.actions import ACTION_CLASSES
 from rubicon_pay.addresses import check_public_key
 
 VECTORS = json.loads((Path(__file__).parents[3] / "docs/signing-vectors.json").read_text())
@@ -38,7 +38,7 @@ def test_signing_matches_the_vector(vector: JsonObject) -> None:
 
 def test_every_action_has_a_vector() -> None:
     fields = {field for vector in VECTORS for field in vector["payment"]}
-    assert {action.json_field for action in BaseAction.__subclasses__()} <= fields
+    assert ACTION_CLASSES.keys() <= fields
 
 
 def test_decoder_inverts_the_library_and_refuses_every_typo() -> None:

@@ -1,17 +1,16 @@
 /** Caches what signing needs from the chain: the fee, the time and sequence numbers. */
 
 import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
-import type * as grpc from "@grpc/grpc-js";
-import { type EncodedAction, getKeySequence } from "./actions.js";
+import * as grpc from "@grpc/grpc-js";
 import type { Client } from "./client.js";
 import { Semaphore } from "./concurrency.js";
-import { ApiError } from "./errors.js";
+import { AccessError, ApiError } from "./errors.js";
 import {
   GetAccountRequestSchema,
   type GetAccountResponse,
   GetAccountResponseSchema,
 } from "./generated/rubicon_pb.js";
-import type { Signer } from "./signer.js";
+import type { EncodedOrder } from "./orders.js";
 import { SERVICE_PATH } from "./stream.js";
 
 const MAX_RULES_AGE_MS = 5000;
@@ -20,6 +19,7 @@ const MAX_SEQUENCE_AGE_MS = 30_000;
 const MAX_CACHED_SEQUENCES = 100_000;
 const MAX_CONCURRENT_READS = 64;
 const READ_TIMEOUT_MS = 10_000;
+const ACCESS_CODES = [grpc.status.UNAUTHENTICATED, grpc.status.PERMISSION_DENIED];
 
 /** Every `fetch` method throws an ApiError if it gets no answer. */
 export class ChainState {
@@ -41,15 +41,15 @@ export class ChainState {
     return ageMs < MAX_RULES_AGE_MS ? this.#chainTimeMs + Math.floor(ageMs) : undefined;
   }
 
-  /** Returns the account's recent next sequence number, unless it needs a fetch. */
-  getNextSequence(signer: Signer): bigint | undefined {
-    const entry = this.#sequences.get(signer.senderHex);
+  /** Returns the counter's recent next sequence number, unless it needs a fetch. */
+  getNextSequence(counterId: string): bigint | undefined {
+    const entry = this.#sequences.get(counterId);
     const isRecent = entry && performance.now() - entry.fetchTime < MAX_SEQUENCE_AGE_MS;
     return isRecent ? entry.sequence : undefined;
   }
 
-  forgetSequence(signer: Signer): void {
-    this.#sequences.delete(signer.senderHex);
+  forgetSequence(counterId: string): void {
+    this.#sequences.delete(counterId);
   }
 
   forgetRules(): void {
@@ -75,34 +75,53 @@ export class ChainState {
     [this.fee, this.#chainTimeMs, this.#rulesTime] = [BigInt(fee), time_ms, performance.now()];
   }
 
-  /** Returns the next sequence number, unless the account does not exist. */
-  async fetchNextSequence(signer: Signer): Promise<bigint | undefined> {
-    const cachedSequence = this.getNextSequence(signer);
-    if (cachedSequence !== undefined) return cachedSequence;
-    const { exists, nextSequence } = await this.#reads.run(() => this.#readAccount(signer.sender));
-    if (!exists) return undefined;
+  /** Returns the next number of the order's account or grant, if that exists. */
+  async fetchNextSequence(order: EncodedOrder): Promise<bigint | undefined> {
+    let sequence = this.getNextSequence(order.counterId);
+    if (sequence !== undefined) return sequence;
+    if (order.action.counter) {
+      sequence = await this.fetchNamedSequence(order);
+    } else {
+      const account = await this.#reads.run(() => this.#readAccount(order.signer.sender));
+      sequence = account.exists ? account.nextSequence : undefined;
+    }
+    if (sequence === undefined) return undefined;
     if (this.#sequences.size >= MAX_CACHED_SEQUENCES) this.#sequences.clear();
-    this.#sequences.set(signer.senderHex, { sequence: nextSequence, fetchTime: performance.now() });
-    return nextSequence;
+    this.#sequences.set(order.counterId, { sequence, fetchTime: performance.now() });
+    return sequence;
   }
 
   #readAccount(address: Buffer): Promise<GetAccountResponse> {
+    const metadata = new grpc.Metadata();
+    if (this.client.token) metadata.set("authorization", `Bearer ${this.client.token}`);
     return new Promise((resolve, reject) =>
       this.channel.makeUnaryRequest(
         `${SERVICE_PATH}/GetAccount`,
         (request) => Buffer.from(toBinary(GetAccountRequestSchema, request)),
         (bytes) => fromBinary(GetAccountResponseSchema, bytes),
         create(GetAccountRequestSchema, { address, allowStale: true }),
+        metadata,
         { deadline: Date.now() + READ_TIMEOUT_MS },
-        (error, account) =>
-          account ? resolve(account) : reject(new ApiError(`GetAccount failed: ${error?.message}`)),
+        (error, account) => {
+          if (account) return resolve(account);
+          const ErrorClass = error && ACCESS_CODES.includes(error.code) ? AccessError : ApiError;
+          reject(new ErrorClass(`GetAccount failed: ${error?.message}`));
+        },
       ),
     );
   }
 
-  /** Returns the next number of the counter of `action`, or else of the key counter. */
-  async fetchNamedSequence(signer: Signer, action: EncodedAction): Promise<bigint> {
+  /**
+   * Returns the next number of the order's named counter, or else of the key counter, if the account
+   * and its grant exist. Only a freeze can create an account.
+   */
+  async fetchNamedSequence({ signer, action }: EncodedOrder): Promise<bigint | undefined> {
     const read = () => this.client.getAccount(signer.account, { allow_stale: true });
-    return (action.getNamedSequence ?? getKeySequence)(await this.#reads.run(read));
+    const account = await this.#reads.run(read);
+    if (action.counter === "control") return BigInt(account.next_control_sequence);
+    if (action.counter !== "grant")
+      return account.exists ? BigInt(account.next_key_sequence) : undefined;
+    const grant = account.grants.find(({ id }) => id === action.grantId);
+    return grant && BigInt(grant.next_sequence_decimal ?? grant.next_sequence);
   }
 }

@@ -1,9 +1,16 @@
-import { ApiError, convertToError, HistoryDroppedError } from "./errors.js";
+import type { Amount, HoldTerms } from "./actions.js";
+import { AccessError, ApiError, convertToError, HistoryDroppedError } from "./errors.js";
 import type { components, operations } from "./generated/openapi.js";
 
 /** The types of the HTTP API. */
 export type Schemas = components["schemas"];
 export type StatementQuery = NonNullable<operations["get_statement"]["parameters"]["query"]>;
+
+/** `cursor` overrides `from_time_ms`. */
+export type FeedQuery = { cursor?: string; from_time_ms?: number } & (
+  | { accounts: readonly string[] }
+  | { all_accounts: true }
+);
 
 export const DEFAULT_URL = "http://127.0.0.1:7700";
 const REQUEST_TIMEOUT_MS = 30_000;
@@ -21,6 +28,9 @@ function checkAnswer<Answer>(url: string, answer: unknown, isSuccess: boolean): 
       error.resume_cursor ?? "",
     );
   }
+  if (error.error === "unauthenticated" || error.error === "forbidden") {
+    throw new AccessError(`${url}: ${error.message}`);
+  }
   if ("error" in answer || !(isSuccess || "is_debited" in answer)) {
     throw new ApiError(`${url}: ${error.message ?? JSON.stringify(answer)}`);
   }
@@ -37,7 +47,11 @@ function wrapError(url: string, thrown: unknown): Error {
 export class Client {
   readonly url: string;
 
-  constructor(url: string = DEFAULT_URL) {
+  /** `token` is the read token. Assign to that property to renew it. */
+  constructor(
+    url: string = DEFAULT_URL,
+    public token?: string,
+  ) {
     this.url = url.replace(/\/+$/, "");
   }
 
@@ -95,17 +109,38 @@ export class Client {
   }
 
   /** Yields statement pages as they arise. After an ApiError, resume from the last `next_cursor`. */
-  async *watchAccount(
-    address: string,
-    cursor = "",
-  ): AsyncGenerator<Schemas["StatementJson"], void> {
-    const url = this.#createUrl(["accounts", address, "events"], { cursor });
+  watchAccount(address: string, cursor = ""): AsyncGenerator<Schemas["StatementJson"], void> {
+    return this.#readLines(this.#createUrl(["accounts", address, "events"], { cursor }), "data:");
+  }
+
+  /** Yields the pages of `docs/feed.md`. After an ApiError, resume from the last `next_cursor`. */
+  watchFeed(query: FeedQuery): AsyncGenerator<Schemas["FeedPageJson"], void> {
+    return this.#readLines(this.#createUrl(["feed"]), "", JSON.stringify(query));
+  }
+
+  /** Returns the action that reserves `amount` for `to`, with that account's current keys. */
+  async createAuthorization(
+    to: string,
+    amount: Amount,
+    durationS: number,
+  ): Promise<{ authorize: HoldTerms }> {
+    const { is_closed, key_set } = await this.getAccount(to);
+    if (is_closed) throw new RangeError(`the payee ${to} is closed`);
+    return { authorize: { to, amount, duration_s: durationS, capture_keys: key_set ?? null } };
+  }
+
+  /** Yields the checked object in each line of an endless response that starts with `prefix`. */
+  async *#readLines<Answer>(
+    url: string,
+    prefix: string,
+    body?: string,
+  ): AsyncGenerator<Answer, void> {
     const controller = new AbortController();
-    // The gateway sends a comment every 15 s.
+    // The gateway sends a line at least every 15 s.
     const startTimer = () => setTimeout(() => controller.abort("timed out"), REQUEST_TIMEOUT_MS);
     let timer = startTimer();
     try {
-      const response = await fetch(url, { signal: controller.signal });
+      const response = await this.#sendRequest(url, controller.signal, body);
       if (!response.ok) checkAnswer(url, await response.json(), false);
       let partialLine = "";
       for await (const text of response.body?.pipeThrough(new TextDecoderStream()) ?? []) {
@@ -113,8 +148,8 @@ export class Client {
         const lines = text.split("\n");
         lines[0] = partialLine + lines[0];
         partialLine = lines.pop() ?? "";
-        for (const line of lines.filter((line) => line.startsWith("data:"))) {
-          yield checkAnswer(url, JSON.parse(line.slice("data:".length)), true);
+        for (const line of lines.filter((line) => line.startsWith(prefix))) {
+          yield checkAnswer<Answer>(url, JSON.parse(line.slice(prefix.length)), true);
         }
         timer = startTimer();
       }
@@ -127,6 +162,11 @@ export class Client {
     }
   }
 
+  #sendRequest(url: string, signal: AbortSignal, body?: string): Promise<Response> {
+    const headers = this.token ? { authorization: `Bearer ${this.token}` } : undefined;
+    return fetch(url, { method: body ? "POST" : "GET", headers, body, signal });
+  }
+
   #createUrl(segments: string[], query: object = {}): string {
     const parameters = Object.entries(query).filter(([, value]) => value != null);
     const search = parameters.length > 0 ? `?${new URLSearchParams(parameters)}` : "";
@@ -136,7 +176,7 @@ export class Client {
   async #fetchJson<Answer>(segments: string[], query?: object): Promise<Answer> {
     const url = this.#createUrl(segments, query);
     try {
-      const response = await fetch(url, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+      const response = await this.#sendRequest(url, AbortSignal.timeout(REQUEST_TIMEOUT_MS));
       const answer = await response.json().catch((error: Error) => {
         throw new ApiError(`${url}: HTTP ${response.status}: ${error.message}`);
       });

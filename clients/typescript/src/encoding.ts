@@ -3,7 +3,7 @@
 import { createBLAKE3 } from "hash-wasm";
 
 export const ALLOW_GAPS = 1;
-export const USES_KEY_SEQUENCE = 8;
+export const HAS_NAMED_COUNTER = 8;
 export const MAX_UINT64 = 2n ** 64n - 1n;
 export const NO_BYTES: Buffer = Buffer.alloc(0);
 const HAS_SIGNERS = 2;
@@ -48,7 +48,7 @@ export function encodeKeys(keys: readonly Buffer[]): Buffer {
 export interface Content {
   sender: Buffer;
   sequence: bigint;
-  /** Only ALLOW_GAPS and USES_KEY_SEQUENCE. The other flags follow from the fields. */
+  /** Only ALLOW_GAPS and HAS_NAMED_COUNTER. The other flags follow from the fields. */
   flags: number;
   expiresAtMs: number;
   reference: Buffer;

@@ -3,6 +3,11 @@ export class ApiError extends Error {
   override name = "ApiError";
 }
 
+/** A read needs a token that is valid and covers it (`docs/privacy.md`). */
+export class AccessError extends ApiError {
+  override name = "AccessError";
+}
+
 /**
  * A recovery has undone statement entries. It is no ApiError, because a retry cannot help.
  * Discard the entries whose `height` is above `resumeHeight`, and resume from `resumeCursor`.

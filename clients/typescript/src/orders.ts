@@ -1,5 +1,12 @@
 import { type Action, type Amount, type EncodedAction, encodeAction } from "./actions.js";
-import { checkInteger, encodeContent, hashContent, NO_BYTES } from "./encoding.js";
+import {
+  ALLOW_GAPS,
+  checkInteger,
+  encodeContent,
+  HAS_NAMED_COUNTER,
+  hashContent,
+  NO_BYTES,
+} from "./encoding.js";
 import type { Signer } from "./signer.js";
 
 const MAX_IDEMPOTENCY_KEY_BYTES = 255;
@@ -23,6 +30,10 @@ export interface EncodedOrder {
   reference: Buffer;
   maxFee: bigint | undefined;
   digest: string;
+  /** Orders with the same one share their sequence numbers. It is hexadecimal if they allow gaps. */
+  counterId: string;
+  /** Those of its payment. */
+  flags: number;
 }
 
 export function checkIdempotencyKey(key: string): void {
@@ -63,5 +74,9 @@ export function encodeOrder(order: Order): EncodedOrder {
     // A retry may use the account's new keys.
     signers: NO_BYTES,
   });
-  return { signer, action, reference, maxFee, digest: hashContent(NO_BYTES, template) };
+  const counterId = signer.senderHex + (action.grantId ?? action.counter ?? "");
+  const gapFlag = !action.counter || action.grantId ? ALLOW_GAPS : 0;
+  const flags = gapFlag | (action.counter ? HAS_NAMED_COUNTER : 0);
+  const digest = hashContent(NO_BYTES, template);
+  return { signer, action, reference, maxFee, digest, counterId, flags };
 }

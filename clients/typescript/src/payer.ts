@@ -26,6 +26,8 @@ export interface PayerOptions {
   url?: string;
   /** Refuse a gateway of another chain. By default, the chain is that of the store. */
   chainId?: string;
+  /** The read token. Assign to `client.token` to renew it. */
+  token?: string;
   /** When a call returns without a decision. The default is 60,000. */
   timeoutMs?: number;
   /** When a signed payment expires. The default is 30,000. */
@@ -77,7 +79,7 @@ export class Payer {
     if (!(maxPendingMib > 0)) {
       throw new RangeError(`maxPendingMib is ${maxPendingMib}; expected a positive number`);
     }
-    const [channel, client] = [openChannel(url), new Client(url)];
+    const [channel, client] = [openChannel(url), new Client(url, options.token)];
     try {
       const { chain_id: chainId } = await client.getChain();
       if (chainId !== (options.chainId ?? chainId)) {

@@ -16,11 +16,11 @@ import { Notifier } from "./concurrency.js";
 import {
   ALLOW_GAPS,
   encodeContent,
+  HAS_NAMED_COUNTER,
   hashContent,
   MAX_UINT64,
-  USES_KEY_SEQUENCE,
 } from "./encoding.js";
-import { ApiError, convertToError, IdempotencyConflictError } from "./errors.js";
+import { AccessError, ApiError, convertToError, IdempotencyConflictError } from "./errors.js";
 import {
   type PaymentResult,
   PaymentResultSchema,
@@ -36,7 +36,6 @@ import {
   isVoid,
   type Result,
 } from "./results.js";
-import type { Signer } from "./signer.js";
 import { BusyError, type Execution, type Row, type Store } from "./store.js";
 import { SubmitStream } from "./stream.js";
 
@@ -74,6 +73,11 @@ class Transaction {
 
 function encodeResult(result: PaymentResult): string {
   return Buffer.from(toBinary(PaymentResultSchema, result)).toString("hex");
+}
+
+/** Returns whether another capture or void has used the hold's only sequence number. */
+function isHoldEnded(order: EncodedOrder, result: PaymentResult | undefined): boolean {
+  return order.action.counter === "hold" && result?.status === PaymentStatus.SUPERSEDED;
 }
 
 /** Returns whether the payment may yet run, or become void and be replaced by one that can. */
@@ -160,9 +164,11 @@ export class Pipeline {
   }
 
   async #commitBatch(calls: Call[], executed: [Call, PaymentResult][]): Promise<Transaction> {
-    const senders = new Set(calls.map((call) => call.order?.signer.senderHex ?? ""));
+    const counterIds = new Set(
+      calls.map(({ order }) => (order && order.flags & ALLOW_GAPS ? order.counterId : "")),
+    );
     const keys = calls.map((call) => call.key);
-    const { rows, sequences } = await this.store.beginBatch(keys, [...senders]);
+    const { rows, sequences } = await this.store.beginBatch(keys, [...counterIds]);
     const transaction = new Transaction(rows, sequences, this.#state.getTimeMs());
     for (const call of calls) this.#advanceCall(call, transaction);
     const executions = executed.map(([call, result]): Execution => {
@@ -181,9 +187,9 @@ export class Pipeline {
     for (const call of sends) this.#stream.send(call);
     for (const [call, answer] of answers) this.finishCall(call, answer);
     for (const [call, order] of fetches) {
-      const waiting = this.#fetching.get(order.signer.senderHex);
+      const waiting = this.#fetching.get(order.counterId);
       if (waiting) waiting.push([call, order]);
-      else void this.#fetchState(order.signer, [[call, order]]);
+      else void this.#fetchState(order.counterId, [[call, order]]);
     }
   }
 
@@ -193,10 +199,10 @@ export class Pipeline {
     if (timeMs === undefined) return;
     for (const [index, call] of this.#queue.slice(0, MAX_BATCH_SIZE).entries()) {
       const { order } = call;
-      const sequence = order && nextSequences.get(order.signer.senderHex);
-      if (!order || order.action.getNamedSequence || sequence === undefined) continue;
-      nextSequences.set(order.signer.senderHex, sequence + 1n);
-      call.draft = this.#signPayment(order, { sequence, flags: ALLOW_GAPS }, timeMs);
+      const sequence = order && nextSequences.get(order.counterId);
+      if (!order || sequence === undefined) continue;
+      nextSequences.set(order.counterId, sequence + 1n);
+      call.draft = this.#signPayment(order, { sequence, flags: order.flags }, timeMs);
       if ((index + 1) % DRAFTS_PER_STEP === 0) await yieldToEventLoop();
     }
   }
@@ -220,12 +226,18 @@ export class Pipeline {
     } else if (row && !voidResult) {
       [call.id, call.payment, call.result] = [row.id, Buffer.from(row.payment, "hex"), undefined];
       transaction.sends.push(call);
-    } else if (order) {
+    } else if (order && !isHoldEnded(order, voidResult)) {
       this.#signOrder(call, order, draft, transaction);
     } else {
-      const [id, result] = [row?.id ?? "", encodeResult(voidResult ?? create(PaymentResultSchema))];
-      transaction.setRow(key, { digest: row?.digest ?? null, id, payment: "", result });
-      answerCall(createResult(key, id, "cancelled"));
+      const [id, result] = [row?.id ?? "", voidResult ?? create(PaymentResultSchema)];
+      if (order) result.reason = Reason.NOT_PERMITTED;
+      transaction.setRow(key, {
+        digest: row?.digest ?? null,
+        id,
+        payment: "",
+        result: encodeResult(result),
+      });
+      answerCall(convertStoredResult(key, id, result));
     }
   }
 
@@ -235,16 +247,17 @@ export class Pipeline {
     order: EncodedOrder,
     transaction: Transaction,
   ): Allocation | undefined {
-    if (call.exactAllocation || order.action.getNamedSequence) return call.exactAllocation;
-    let sequence = transaction.nextSequences.get(order.signer.senderHex);
+    if (order.action.counter === "hold") return { sequence: 0n, flags: order.flags };
+    if (call.exactAllocation || !(order.flags & ALLOW_GAPS)) return call.exactAllocation;
+    let sequence = transaction.nextSequences.get(order.counterId);
     if (sequence === undefined) {
-      sequence = this.#state.getNextSequence(order.signer);
+      sequence = this.#state.getNextSequence(order.counterId);
       if (sequence === undefined || sequence >= MAX_GAP_SEQUENCE) return undefined;
-      const storedSequence = transaction.storedSequences.get(order.signer.senderHex) ?? 0n;
+      const storedSequence = transaction.storedSequences.get(order.counterId) ?? 0n;
       if (storedSequence > sequence) sequence = storedSequence;
     }
     // With gaps, a payment that is refused or never sent cannot block its successors.
-    return { sequence, flags: ALLOW_GAPS };
+    return { sequence, flags: order.flags };
   }
 
   #signOrder(
@@ -258,12 +271,12 @@ export class Pipeline {
       transaction.fetches.push([call, order]);
       return;
     }
-    const allowsGaps = allocation.flags === ALLOW_GAPS;
+    const allowsGaps = (allocation.flags & ALLOW_GAPS) !== 0;
     const { sequence, id, payment } =
       draft && allowsGaps && draft.sequence >= allocation.sequence
         ? draft
         : this.#signPayment(order, allocation, transaction.timeMs);
-    if (allowsGaps) transaction.nextSequences.set(order.signer.senderHex, sequence + 1n);
+    if (allowsGaps) transaction.nextSequences.set(order.counterId, sequence + 1n);
     [call.id, call.payment, call.result, call.exactAllocation] = [
       id,
       payment,
@@ -297,40 +310,46 @@ export class Pipeline {
     return { sequence, id, payment: Buffer.concat([content, signer.signId(id)]) };
   }
 
-  /** Reads what the `waiting` calls of one account need, and queues them again. */
-  async #fetchState(signer: Signer, waiting: OrderCall[]): Promise<void> {
-    this.#fetching.set(signer.senderHex, waiting);
+  /** Returns false if the order's account or grant does not exist. */
+  async #fetchSequence(call: Call, order: EncodedOrder): Promise<boolean> {
+    if (order.action.counter === "hold") return true;
+    if (order.flags & ALLOW_GAPS) {
+      const sequence = await this.#state.fetchNextSequence(order);
+      if (sequence === undefined || sequence < MAX_GAP_SEQUENCE) return sequence !== undefined;
+      this.#state.forgetSequence(order.counterId);
+      if (sequence < MAX_UINT64) {
+        call.exactAllocation = { sequence, flags: order.flags & ~ALLOW_GAPS };
+        return true;
+      }
+    }
+    const sequence = await this.#state.fetchNamedSequence(order);
+    if (sequence !== undefined) call.exactAllocation = { sequence, flags: HAS_NAMED_COUNTER };
+    return sequence !== undefined;
+  }
+
+  /** Reads what the `waiting` calls of one counter need, and queues them again. */
+  async #fetchState(counterId: string, waiting: OrderCall[]): Promise<void> {
+    this.#fetching.set(counterId, waiting);
     let continueCall = (call: Call) => this.enqueueCall(call);
     try {
       await this.#state.fetchRules();
-      const sequence = await this.#state.fetchNextSequence(signer);
-      if (sequence === undefined) {
+      for (const [call, order] of waiting) {
+        if (await this.#fetchSequence(call, order)) continue;
+        const reason = order.action.counter === "grant" ? "not_permitted" : "unknown_sender";
         continueCall = (call) =>
-          this.finishCall(call, {
-            ...createResult(call.key, "", "refused"),
-            reason: "unknown_sender",
-          });
-      } else {
-        for (const [call, { action }] of waiting) {
-          if (action.getNamedSequence || sequence === MAX_UINT64) {
-            const namedSequence = await this.#state.fetchNamedSequence(signer, action);
-            call.exactAllocation = { sequence: namedSequence, flags: USES_KEY_SEQUENCE };
-          } else if (sequence >= MAX_GAP_SEQUENCE) {
-            call.exactAllocation = { sequence, flags: 0 };
-            this.#state.forgetSequence(signer);
-          }
-        }
+          this.finishCall(call, { ...createResult(call.key, "", "refused"), reason });
+        break;
       }
       this.#lastError = "";
     } catch (error) {
-      if (error instanceof ApiError) {
+      if (error instanceof ApiError && !(error instanceof AccessError)) {
         this.#lastError = error.message;
         await sleep(RETRY_DELAY_MS, undefined, { ref: false });
       } else {
         continueCall = (call) => this.finishCall(call, convertToError(error));
       }
     }
-    this.#fetching.delete(signer.senderHex);
+    this.#fetching.delete(counterId);
     for (const [call] of waiting) continueCall(call);
   }
 
@@ -344,7 +363,7 @@ export class Pipeline {
       this.#executed.push([call, result]);
       this.#notifier.notify();
     } else if (isVoid(result)) {
-      if (call.order) this.#state.forgetSequence(call.order.signer);
+      if (call.order) this.#state.forgetSequence(call.order.counterId);
       this.enqueueCall(call);
     } else if (call.isAnswered || !canResendHelp(call, result)) {
       this.finishCall(call, call.createUndecidedResult("a resend cannot help now"));

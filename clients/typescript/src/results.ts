@@ -43,6 +43,10 @@ export function isVoid({ status }: PaymentResult): boolean {
   return status === PaymentStatus.EXPIRED || status === PaymentStatus.SUPERSEDED;
 }
 
+function getReason(result: PaymentResult | undefined): Reason | undefined {
+  return result?.reason ? (ProtoReason[result.reason]?.toLowerCase() as Reason) : undefined;
+}
+
 export function createResult(
   key: string,
   id: string,
@@ -54,7 +58,7 @@ export function createResult(
     status,
     isDebited: IS_DEBITED[status] ?? null,
     id,
-    reason: details?.reason ? (ProtoReason[details.reason]?.toLowerCase() as Reason) : undefined,
+    reason: getReason(details),
     fee: details?.fee ?? 0n,
     height: Number(details?.height ?? 0),
     masterHeight: Number(details?.masterHeight ?? 0),
@@ -70,7 +74,8 @@ export function convertResult(key: string, id: string, result: PaymentResult | u
   return createResult(key, id, status as Status, result);
 }
 
-/** Describes a decided key. Only a cancellation stores a result that is no execution. */
+/** Describes a decided key. A stored result that is no execution means `cancelled`. */
 export function convertStoredResult(key: string, id: string, result: PaymentResult): Result {
-  return isExecuted(result) ? convertResult(key, id, result) : createResult(key, id, "cancelled");
+  if (isExecuted(result)) return convertResult(key, id, result);
+  return { ...createResult(key, id, "cancelled"), reason: getReason(result) };
 }

@@ -6,7 +6,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { type Action, ENCODERS, encodeAction } from "../src/actions.js";
 import { decodePublicKey } from "../src/addresses.js";
-import { ALLOW_GAPS, encodeContent, hashContent, USES_KEY_SEQUENCE } from "../src/encoding.js";
+import { ALLOW_GAPS, encodeContent, HAS_NAMED_COUNTER, hashContent } from "../src/encoding.js";
 import { decodeAddress, encodeAddress, getFeePool, type Schemas, Signer } from "../src/index.js";
 import { createAddress, ROOT } from "./devnet.js";
 
@@ -24,17 +24,20 @@ for (const { description, seed, other_seeds = [], content, payment } of vectors)
   test(`signing matches the vector: ${description}`, () => {
     const keys = [seed, ...other_seeds].map((text) => Buffer.from(text, "hex"));
     const signer = new Signer(keys, payment.from);
-    const action = Object.fromEntries(Object.entries(payment).filter(([name]) => name in ENCODERS));
+    const fields = Object.entries(payment).filter(
+      ([name]) => name in ENCODERS || name === "grant_id",
+    );
+    const action = encodeAction(Object.fromEntries(fields) as Action);
+    const isNamed = payment.uses_key_sequence || (action.counter && action.counter !== "keys");
     const bytes = encodeContent({
       sender: signer.sender,
       sequence: BigInt(payment.sequence_decimal ?? payment.sequence),
-      flags:
-        (payment.allow_gaps ? ALLOW_GAPS : 0) | (payment.uses_key_sequence ? USES_KEY_SEQUENCE : 0),
+      flags: (payment.allow_gaps ? ALLOW_GAPS : 0) | (isNamed ? HAS_NAMED_COUNTER : 0),
       expiresAtMs: payment.expires_at_ms,
       reference: Buffer.from(payment.reference ?? ""),
       maxFee: payment.max_fee ? BigInt(payment.max_fee) : undefined,
       nonce: payment.nonce ? BigInt(payment.nonce) : undefined,
-      action: encodeAction(action as Action).bytes,
+      action: action.bytes,
       signers: signer.encodedKeys,
     });
     assert.equal(bytes.toString("hex"), content);

@@ -20,7 +20,7 @@ struct Vector {
 fn signing_matches_the_published_vectors() {
     let vectors: Vec<Vector> =
         serde_json::from_str(include_str!("../../../docs/signing-vectors.json")).unwrap();
-    assert_eq!(vectors.len(), 9);
+    assert_eq!(vectors.len(), 22);
     for Vector {
         seed,
         other_seeds,

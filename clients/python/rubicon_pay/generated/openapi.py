@@ -34,6 +34,12 @@ class BlockJson(TypedDict):
     shard: int
 
 
+class CaptureJson(TypedDict):
+    amount: Amount
+    hold_id: str
+    to: str
+
+
 class ChainJson(TypedDict):
     chain_id: str
     chain_time_ms: int
@@ -66,6 +72,34 @@ class ForwardingJson(TypedDict):
     to: str
 
 
+class FreezeJson(TypedDict):
+    frozen_at_ms: int
+    id: str
+    reference: NotRequired[str | None]
+    reference_hex: NotRequired[str | None]
+
+
+class GrantJson(TypedDict):
+    expires_at_ms: NotRequired[int | None]
+    id: str
+    key: str
+    limit: Amount
+    next_sequence: int
+    next_sequence_decimal: NotRequired[Amount | None]
+    period_s: int
+    remaining: Amount
+    renews_at_ms: int
+    to: NotRequired[str | None]
+
+
+class GrantTermsJson(TypedDict):
+    expires_at_ms: NotRequired[int | None]
+    key: str
+    limit: Amount
+    period_s: int
+    to: NotRequired[str | None]
+
+
 class IndexerStatusJson(TypedDict):
     lag_ms: int
     master_height: int
@@ -77,6 +111,12 @@ class IndexerStatusJson(TypedDict):
 class KeySetJson(TypedDict):
     keys: list[str]
     threshold: int
+
+
+class RefundJson(TypedDict):
+    amount: Amount
+    payment_id: str
+    to: str
 
 
 class ResultJson(TypedDict):
@@ -94,6 +134,10 @@ class ResultJson(TypedDict):
     shard: int
     status: str
     superseding_id: NotRequired[str]
+
+
+class RevokeJson(TypedDict):
+    key: str
 
 
 class Sample(TypedDict):
@@ -136,20 +180,15 @@ class TransferJson(TypedDict):
     to: str
 
 
-class AccountJson(TypedDict):
-    address: str
-    balance: Amount
-    chain_time_ms: int
-    exists: bool
-    forwarding: NotRequired[ForwardingJson | None]
-    height: int
-    is_closed: bool
-    key_set: NotRequired[KeySetJson | None]
-    master_height: int
-    next_key_sequence: int
-    next_sequence: int
-    next_sequence_decimal: NotRequired[Amount | None]
-    shard: int
+class VoidJson(TypedDict):
+    hold_id: str
+
+
+class AuthorizeJson(TypedDict):
+    amount: Amount
+    capture_keys: NotRequired[KeySetJson | None]
+    duration_s: int
+    to: str
 
 
 class ChainStatusJson(TypedDict):
@@ -169,7 +208,9 @@ class ChainStatusJson(TypedDict):
 
 class Claim2(TypedDict):
     address: str
+    available: NotRequired[Amount | None]
     balance: Amount
+    freeze: NotRequired[FreezeJson | None]
     is_absent: NotRequired[bool]
     is_closed: bool
     kind: Literal['balance']
@@ -188,7 +229,11 @@ class EntryJson(TypedDict):
     counterparty: NotRequired[str | None]
     emitted_amount: Amount
     fee: Amount
+    grant_id: NotRequired[str | None]
     height: int
+    held_amount: NotRequired[Amount | None]
+    hold_expires_at_ms: NotRequired[int | None]
+    hold_id: NotRequired[str | None]
     id: str
     kind: str
     logical_time: int
@@ -197,6 +242,7 @@ class EntryJson(TypedDict):
     payment_id: str
     reference: NotRequired[str | None]
     reference_hex: NotRequired[str | None]
+    refunded_payment_id: NotRequired[str | None]
     shard: int
     transfers: NotRequired[list[TransferJson]]
 
@@ -209,30 +255,48 @@ class FeedPageJson(TypedDict):
     retry_cursor: str
 
 
+class HoldJson(TypedDict):
+    amount: Amount
+    capture_keys: KeySetJson
+    expires_at_ms: int
+    id: str
+    to: str
+
+
 PaymentJson = TypedDict(
     'PaymentJson',
     {
         'allow_gaps': NotRequired[bool],
+        'authorize': NotRequired[AuthorizeJson | None],
         'burn': NotRequired[Amount | None],
+        'capture': NotRequired[CaptureJson | None],
         'chain_id': str,
         'close': NotRequired[bool],
         'expires_at_ms': int,
         'expires_at_ms_decimal': NotRequired[Amount | None],
         'forwarding': NotRequired[ForwardingJson | None],
+        'freeze': NotRequired[bool],
         'from': str,
+        'grant': NotRequired[GrantTermsJson | None],
+        'grant_id': NotRequired[str | None],
         'id': NotRequired[str | None],
         'max_fee': NotRequired[Amount | None],
         'mint': NotRequired[TransferJson | None],
         'nonce': NotRequired[Amount | None],
         'reference': NotRequired[str | None],
         'reference_hex': NotRequired[str | None],
+        'refund': NotRequired[RefundJson | None],
+        'revoke': NotRequired[RevokeJson | None],
+        'seize': NotRequired[TransferJson | None],
         'sequence': int,
         'sequence_decimal': NotRequired[Amount | None],
         'set_keys': NotRequired[KeySetJson | None],
         'signature': NotRequired[str | None],
         'signers': NotRequired[list[SignerJson]],
         'transfers': NotRequired[list[TransferJson] | None],
+        'unfreeze': NotRequired[bool],
         'uses_key_sequence': NotRequired[bool],
+        'void': NotRequired[VoidJson | None],
     },
 )
 
@@ -258,7 +322,30 @@ class StatusJson(ResultJson):
 class TraceJson(TypedDict):
     entries: list[EntryJson]
     is_complete: bool
+    related_entries: list[EntryJson]
     result: ResultJson
+
+
+class AccountJson(TypedDict):
+    address: str
+    available: Amount
+    balance: Amount
+    chain_time_ms: int
+    exists: bool
+    forwarding: NotRequired[ForwardingJson | None]
+    freeze: NotRequired[FreezeJson | None]
+    grants: list[GrantJson]
+    height: int
+    holds: list[HoldJson]
+    is_closed: bool
+    is_frozen: bool
+    key_set: NotRequired[KeySetJson | None]
+    master_height: int
+    next_control_sequence: int
+    next_key_sequence: int
+    next_sequence: int
+    next_sequence_decimal: NotRequired[Amount | None]
+    shard: int
 
 
 class Claim1(TypedDict):

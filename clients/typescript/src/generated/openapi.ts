@@ -365,7 +365,7 @@ export interface components {
         Amount: string;
         /** @description A request that produced no answer. It decides nothing about any payment. */
         ApiError: {
-            /** @description `invalid_request`, `not_found`, `pruned`, `history_dropped`, `limit_reached`, `not_served` or `unavailable`. */
+            /** @description `invalid_request`, `unauthenticated`, `forbidden`, `not_found`, `pruned`, `history_dropped`, `limit_reached`, `not_served` or `unavailable`. */
             error: string;
             /** @description The cause. */
             message: string;

@@ -20,25 +20,31 @@ type Sample = Record<string, number>;
 interface Transfer { to: string; amount: string }
 interface Forwarding { to: string; share_basis_points: number }
 interface KeySet { threshold: number; keys: string[] }
+interface GrantTerms { key: string; limit: string; period_s: number; to?: string; expires_at_ms?: number }
 interface Referenced { reference?: string; reference_hex?: string }
 interface Payment extends Referenced {
   id: string; from: string; sequence: number; sequence_decimal?: string; expires_at_ms: number;
   transfers?: Transfer[]; close?: boolean; forwarding?: Forwarding; mint?: Transfer; burn?: string; set_keys?: KeySet;
+  authorize?: Transfer & { duration_s: number; capture_keys?: KeySet }; capture?: Transfer & { hold_id: string }; void?: { hold_id: string };
+  refund?: Transfer & { payment_id: string }; grant?: GrantTerms; revoke?: { key: string }; grant_id?: string;
+  freeze?: boolean; unfreeze?: boolean; seize?: Transfer;
 }
 interface Entry extends Referenced, StateBlock {
   id: string; kind: string; action?: string; payment_id: string; account: string; counterparty?: string;
-  amount: string; fee: string; change: string; balance?: string; transfers?: Transfer[]; outcome: string;
+  amount: string; fee: string; change: string; balance?: string; transfers?: Transfer[]; outcome: string; held_amount?: string;
 }
 interface Statement {
   entries: Entry[]; next_cursor: string; has_more: boolean; is_lagging: boolean; chain_time_ms: number; gaps: number[][];
 }
-interface Trace { entries: Entry[]; is_complete: boolean }
+interface Trace { entries: Entry[]; related_entries: Entry[]; is_complete: boolean }
 interface PaymentStatus extends BlockId {
   status: string; message: string; reason?: string; is_debited: boolean | null; is_credit_unproved?: boolean;
   bounced_transfers?: number[]; fee?: string; superseding_id?: string; last_refusal?: string; payment?: Payment;
 }
 interface Account extends StateBlock {
-  exists: boolean; balance: string; is_closed: boolean; forwarding?: Forwarding; key_set?: KeySet;
+  exists: boolean; balance: string; is_closed: boolean; forwarding?: Forwarding; key_set?: KeySet; available: string;
+  holds: (Transfer & { id: string; expires_at_ms: number })[]; grants: (GrantTerms & { id: string; remaining: string })[];
+  freeze?: Referenced & { id: string; frozen_at_ms: number };
 }
 type MessageSource =
   | { type: "external"; payment: Payment }

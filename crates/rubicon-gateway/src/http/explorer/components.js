@@ -1,13 +1,13 @@
 // The parts that several pages share.
 
 import { createElement, createLine, createLink, createTable } from "./elements.js";
-import { escapeInvisible, formatAmount, formatCount, formatName, formatTime } from "./formats.js";
+import { escapeInvisible, formatAmount, formatCount, formatDuration, formatName, formatTime } from "./formats.js";
 import { getStatus } from "./status.js";
 
 /** A state that is this far behind the master chain is marked as old. */
 const MAX_STATE_AGE_MS = 5000;
 const MAX_LISTED_TRANSFERS = 3;
-const ACTIONS_WITHOUT_AMOUNT = ["close", "set_forwarding", "set_keys"];
+const ACTIONS_WITHOUT_AMOUNT = ["close", "set_forwarding", "set_keys", "void", "grant", "revoke", "freeze", "unfreeze"];
 
 /** @param {string} text */
 const abbreviateId = (text) => `${text.slice(0, 10)}…${text.slice(-6)}`;
@@ -54,11 +54,24 @@ export async function describeState(label, block) {
 export function getActionName(payment) {
   if (payment.transfers) return "debit";
   if (payment.forwarding) return "set_forwarding";
-  return /** @type {const} */ (["mint", "burn", "close", "set_keys"]).find((name) => payment[name]) ?? "unknown";
+  const names = /** @type {const} */ (["mint", "burn", "close", "set_keys", "authorize", "capture", "void", "refund", "grant", "revoke", "freeze", "unfreeze", "seize"]);
+  return names.find((name) => payment[name]) ?? "unknown";
 }
 
 /** @param {Payment} payment */
-export const listTransfers = (payment) => payment.transfers ?? (payment.mint ? [payment.mint] : []);
+export function listTransfers({ transfers, mint, authorize, capture, refund, seize }) {
+  const transfer = mint ?? authorize ?? capture ?? refund ?? seize;
+  return transfers ?? (transfer ? [transfer] : []);
+}
+
+/** @param {GrantTerms} terms @param {Currency | null} currency */
+export const describeLimit = ({ limit, period_s }, currency) => `${formatAmount(limit, currency)} per ${formatDuration(period_s)}`;
+
+/** @param {Entry} entry @param {Currency | null} currency */
+function formatEntryAmount({ action = "", amount, held_amount }, currency) {
+  if (held_amount) return `hold of ${formatAmount(held_amount, currency)}`;
+  return ACTIONS_WITHOUT_AMOUNT.includes(action) ? "" : formatAmount(amount, currency);
+}
 
 /** Returns nothing for an action that has no amount. @param {Payment} payment @param {Currency | null} currency */
 export function formatPaymentAmount(payment, currency) {
@@ -79,14 +92,14 @@ function listCounterparties({ transfers, counterparty, payment_id }) {
   return createElement("div", "", ...transfers.map(({ to }) => createElement("div", "", linkAccount(to))));
 }
 
-/** @param {Entry[]} entries @param {Currency | null} currency @param {"statement" | "trace"} view */
+/** @param {Entry[]} entries @param {Currency | null} currency @param {"statement" | "trace" | "related"} view */
 export function createEntryTable(entries, currency, view) {
   /** @param {Entry} entry @returns {Record<string, Content>} */
   const createCells = (entry) => ({
-    ...(view === "statement" ? { payment: linkPayment(entry.payment_id) } : { account: linkAccount(entry.account) }),
+    ...(view !== "trace" ? { payment: linkPayment(entry.payment_id) } : { account: linkAccount(entry.account) }),
     kind: describeMessage(entry.action ?? entry.kind, entry.outcome),
     counterparty: listCounterparties(entry),
-    amount: ACTIONS_WITHOUT_AMOUNT.includes(entry.action ?? "") ? "" : formatAmount(entry.amount, currency),
+    amount: formatEntryAmount(entry, currency),
     fee: entry.fee === "0" ? "" : formatAmount(entry.fee, currency),
     change: `${BigInt(entry.change) > 0n ? "+" : ""}${formatAmount(entry.change, currency)}`,
     ...(view === "statement" && {

@@ -29,3 +29,9 @@ export function formatAmount(amount, currency) {
 /** Shows the characters that could hide or reorder text as escape sequences. @param {string} text */
 export const escapeInvisible = (text) =>
   text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}\p{Default_Ignorable_Code_Point}]/gu, (character) => `\\u{${character.codePointAt(0)?.toString(16)}}`);
+
+/** Uses the largest unit that is exact. @param {number} durationS */
+export function formatDuration(durationS) {
+  const [unit, unitS] = Object.entries({ day: 86400, hour: 3600, minute: 60 }).find(([, unitS]) => durationS % unitS === 0) ?? ["second", 1];
+  return formatCount(durationS / unitS, unit);
+}

@@ -1,11 +1,11 @@
 // A payment's result, its fields and the messages that it caused.
 
 import {
-  createEntryTable, describeForwarding, describeKeySet, describeReference, formatPaymentAmount, getActionName, linkBlock, linkFullAccount,
+  createEntryTable, describeForwarding, describeKeySet, describeLimit, describeReference, formatPaymentAmount, getActionName, linkBlock, linkFullAccount,
   linkPayment, listTransfers,
 } from "./components.js";
 import { createElement, createFieldList, createHeading, createLine } from "./elements.js";
-import { formatAmount, formatName, formatTime } from "./formats.js";
+import { formatAmount, formatDuration, formatName, formatTime } from "./formats.js";
 import { fetchCurrency, fetchJson, ignoreError, RequestError } from "./requests.js";
 import { fetchHistory } from "./status.js";
 
@@ -17,6 +17,15 @@ const LABELS_BY_ACTION = {
   close: "Close the account",
   set_forwarding: "Change the forwarding rule",
   set_keys: "Replace the keys",
+  authorize: "Authorize a hold",
+  capture: "Capture a hold",
+  void: "Void a hold",
+  refund: "Refund",
+  grant: "Grant a key",
+  revoke: "Revoke a grant",
+  freeze: "Freeze the account",
+  unfreeze: "Unfreeze the account",
+  seize: "Seize",
 };
 /** @type {Record<string, string>} */
 const CLASS_NAMES_BY_STATUS = { settled: "success", bounced: "failure", failed: "failure", expired: "failure", superseded: "failure" };
@@ -59,7 +68,8 @@ function describePayment(result, payment, currency) {
     ),
   );
   const isExecuted = result.is_debited || result.status === "failed";
-  const { forwarding, set_keys } = payment;
+  const { forwarding, set_keys, authorize, refund, grant } = payment;
+  const holdId = (payment.capture ?? payment.void)?.hold_id;
   return createFieldList({
     Request: LABELS_BY_ACTION[getActionName(payment)] ?? "",
     Amount: formatPaymentAmount(payment, currency),
@@ -67,6 +77,15 @@ function describePayment(result, payment, currency) {
     To: recipients.length > 0 ? createElement("div", "", ...recipients) : "",
     Forwarding: forwarding ? (forwarding.share_basis_points > 0 ? describeForwarding(forwarding) : "none") : "",
     Keys: set_keys ? describeKeySet(set_keys) : "",
+    Duration: authorize ? formatDuration(authorize.duration_s) : "",
+    "Capture keys": authorize?.capture_keys ? describeKeySet(authorize.capture_keys) : "",
+    Hold: holdId ? linkPayment(holdId) : "",
+    "Refund of": refund ? linkPayment(refund.payment_id) : "",
+    Key: linkFullAccount((grant ?? payment.revoke)?.key),
+    Limit: grant ? describeLimit(grant, currency) : "",
+    "Only to": linkFullAccount(grant?.to),
+    "Grant ends": grant?.expires_at_ms ? formatTime(grant.expires_at_ms) : "",
+    "Under grant": payment.grant_id ? linkPayment(payment.grant_id) : "",
     Reference: describeReference(payment),
     Fee: result.fee ? formatAmount(result.fee, currency) : "",
     Sequence: payment.sequence_decimal ?? String(payment.sequence),
@@ -100,6 +119,8 @@ async function loadTrace(id, signal) {
     createHeading("Messages"),
     trace.is_complete ? "" : createLine("warning", "Incomplete", ": further messages are in flight, or are not indexed."),
     createEntryTable(trace.entries, currency, "trace"),
+    trace.related_entries.length > 0 ? createHeading("Related payments") : "",
+    createEntryTable(trace.related_entries, currency, "related"),
   ];
 }
 
