@@ -17,6 +17,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Block build](block-build.md) | The cost of one build, against its roofline |
 | [Building in pieces](building-in-pieces.md) | An order of messages that lets a block be built in pieces |
 | [Incremental builds](incremental-builds.md) | Executing a block as its inputs arrive |
+| [Saved states](saved-states.md) | Change files, the address file, and chunks in the archive |
 | [State tree](state-tree.md) | The layout of the accounts' Merkle tree |
 | [Block commitments](block-commitments.md) | What a header commits to |
 | [Compact encodings](compact-encodings.md) | Shorter batches and slices |

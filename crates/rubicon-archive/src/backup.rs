@@ -272,7 +272,7 @@ impl Archive {
         let result = match (&components[1..], object_name) {
             (["start"], _) => self.copy_value::<ApprovedEpochStart>(name, bytes).await,
             (["abandoned", _], _) => self.create_object(name, bytes).await,
-            ([_, "snapshots", _], _) => self.copy_value::<Vec<u8>>(name, bytes).await,
+            ([_, "snapshots" | "chunks", _], _) => self.copy_value::<Vec<u8>>(name, bytes).await,
             ([MASTER_STREAM, _, _], Some(object_name)) => {
                 if recovery.is_some_and(|start| object_name.first_height > start.parent_height) {
                     return Ok(None);

@@ -1,64 +1,18 @@
-//! Shard snapshots in the archive, and states restored from them.
+//! States restored from the archive's snapshots and blocks.
 
-use std::{cmp::Reverse, collections::VecDeque, ops::RangeInclusive};
+use std::{cmp::Reverse, collections::VecDeque, ops::RangeInclusive, pin::pin, sync::Arc};
 
-use rubicon_engine::{Application, ShardState};
+use bytes::Bytes;
+use futures::TryStreamExt;
+use rubicon_engine::{Application, ShardState, StateImport};
+use rubicon_store::AddressFile;
 use rubicon_types::{Header, ShardId};
 
 use crate::{
-    Archive, ArchiveError, ArchiveReader, Result, error::ignore_invalid, object::encode_object,
-    shard_blocks::describe_block, stream::format_epoch_directory,
+    ArchiveError, ArchiveReader, BlockSource, Result, restore_state,
+    shard_blocks::describe_block,
+    snapshot_objects::{SnapshotId, SnapshotObject},
 };
-
-/// Names a snapshot object.
-#[derive(Clone, Copy)]
-pub(crate) struct SnapshotId {
-    pub epoch: u32,
-    pub shard: ShardId,
-    pub height: u64,
-    /// The master block that made block `height` final; 0 for the opening state.
-    pub master_height: u64,
-}
-
-impl SnapshotId {
-    pub fn format_name(self) -> String {
-        let directory = format_directory(self.epoch, self.shard);
-        format!("{directory}/{:012}-{:012}", self.height, self.master_height)
-    }
-
-    fn parse_name(epoch: u32, shard: ShardId, name: &str) -> Option<Self> {
-        let (height, master_height) = name.split_once('-')?;
-        Some(Self {
-            epoch,
-            shard,
-            height: height.parse().ok()?,
-            master_height: master_height.parse().ok()?,
-        })
-    }
-}
-
-fn format_directory(epoch: u32, shard: ShardId) -> String {
-    format!("{}/shard-{shard}/snapshots", format_epoch_directory(epoch))
-}
-
-impl Archive {
-    /// Stores a verified state `snapshot`, unless it exists and is intact.
-    pub(crate) async fn write_snapshot(&self, id: SnapshotId, snapshot: &[u8]) -> Result<()> {
-        self.create_or_repair_object::<Vec<u8>>(&id.format_name(), encode_object(snapshot))
-            .await
-            .map(drop)
-    }
-
-    pub(crate) async fn read_snapshot_bytes(&self, id: SnapshotId) -> Result<Option<Vec<u8>>> {
-        self.read_value(&id.format_name()).await
-    }
-
-    /// The size of a snapshot, if it exists and its checksum is right.
-    pub(crate) async fn check_snapshot(&self, id: SnapshotId) -> Result<Option<u64>> {
-        let bytes = ignore_invalid(self.read_snapshot_bytes(id).await)?;
-        Ok(bytes.map(|bytes| bytes.len() as u64))
-    }
-}
 
 impl<A: Application> ArchiveReader<A> {
     /// The heights of the snapshots of `shard`, ascending. The opening state has height 0.
@@ -110,20 +64,13 @@ impl<A: Application> ArchiveReader<A> {
     /// Advances `state` to `target` with the blocks after its snapshot `id`.
     async fn apply_blocks(
         &self,
-        mut state: ShardState<A::Executor>,
+        state: ShardState<A::Executor>,
         id: SnapshotId,
         target: &Header,
     ) -> Result<Option<ShardState<A::Executor>>> {
-        let engine = self.create_engine(&self.verifier().latest_epoch().config, target.shard);
         let mut descendants = self.list_descendants(id, target);
-        while let Some(header) = descendants.read_next_header().await? {
-            let Some(block) = self.read_shard_block(&header).await? else {
-                return Ok(None);
-            };
-            (engine.apply_block(&mut state, &block))
-                .map_err(|error| ArchiveError::new_invalid(describe_block(&header), error))?;
-            state.finalize_oldest();
-        }
+        let state = (restore_state(state, &mut descendants, None).await?)
+            .map_err(|error| ArchiveError::new_invalid(describe_block(target), error))?;
         Ok((state.final_header() == target).then_some(state))
     }
 
@@ -142,12 +89,14 @@ impl<A: Application> ArchiveReader<A> {
         if self.is_old_height(id.master_height) {
             return Ok(None);
         }
-        let Some(bytes) = self.archive().read_snapshot_bytes(id).await? else {
-            return Ok(None);
+        let describe =
+            |error: &dyn std::fmt::Display| ArchiveError::new_invalid(id.format_name(), error);
+        let manifest = match self.archive().read_snapshot_object(id).await? {
+            Some(SnapshotObject::Manifest(manifest)) => manifest,
+            Some(SnapshotObject::Old(_)) => return Err(describe(&"it is not a manifest")),
+            None => return Ok(None),
         };
-        let state = ShardState::<A::Executor>::from_snapshot(&bytes)
-            .map_err(|error| ArchiveError::new_invalid(id.format_name(), error))?;
-        let header = state.final_header();
+        let header = manifest.header();
         let is_final = match id.height {
             0 => *header == self.genesis().get_header(id.shard),
             _ => self
@@ -155,7 +104,18 @@ impl<A: Application> ArchiveReader<A> {
                 .await?
                 .is_some_and(|block| block.headers.contains(header)),
         };
-        Ok((is_final && (header.shard, header.height) == (id.shard, id.height)).then_some(state))
+        if !is_final || (header.shard, header.height) != (id.shard, id.height) {
+            return Ok(None);
+        }
+        let import = StateImport::new(*manifest.clone(), Arc::new(AddressFile::create_temporary()));
+        let mut chunks =
+            pin!((self.archive()).stream_chunks(id, &manifest, import.list_missing_chunks()));
+        while let Some((chunk_id, bytes)) = chunks.try_next().await? {
+            // The chunk is verified, so only the temporary file can fail.
+            (import.add_chunk(chunk_id, &bytes))
+                .map_err(|error| ArchiveError::Unavailable(error.to_string()))?;
+        }
+        import.finish().map(Some).map_err(|error| describe(&error))
     }
 
     /// Lists the snapshots of `shard` that no epoch start has cut off, newest first.
@@ -164,15 +124,7 @@ impl<A: Application> ArchiveReader<A> {
         let mut ids: Vec<SnapshotId> = Vec::new();
         for epoch in self.verifier().iter_restart_epochs().collect::<Vec<_>>() {
             ids.retain(|id| id.master_height <= epoch.parent_height);
-            let names = self
-                .archive()
-                .list_objects(&format_directory(epoch.number(), shard))
-                .await?;
-            ids.extend(
-                names
-                    .iter()
-                    .filter_map(|name| SnapshotId::parse_name(epoch.number(), shard, name)),
-            );
+            ids.extend(self.archive().list_snapshots(epoch.number(), shard).await?);
         }
         ids.sort_by_key(|id| Reverse(id.height));
         Ok(ids)
@@ -209,5 +161,17 @@ impl<A: Application> Descendants<'_, A> {
             self.next_master_height += 1;
         }
         Ok(self.headers.pop_front())
+    }
+}
+
+impl<A: Application> BlockSource for Descendants<'_, A> {
+    type Error = ArchiveError;
+
+    async fn read_records(&mut self, _first_height: u64) -> Result<Vec<Bytes>> {
+        let Some(header) = self.read_next_header().await? else {
+            return Ok(Vec::new());
+        };
+        let block = self.reader.read_shard_block(&header).await?;
+        Ok(Vec::from_iter(block.map(|block| block.record.clone())))
     }
 }

@@ -85,7 +85,12 @@ fn snapshots_hold_the_funded_accounts_and_match_the_genesis() {
         .map(|(node, _)| load_setup(&deployment, node).unwrap())
         .collect();
     let read_state = |shard| {
-        PaymentsState::from_snapshot(&setups[0].config.read_genesis_state(shard).unwrap()).unwrap()
+        let (load, header) = (
+            setups[0].config.create_genesis_loader(),
+            setups[0].genesis.get_header(shard),
+        );
+        let state: PaymentsState = rubicon_archive::load_opening_state(&*load, &header).unwrap();
+        state
     };
     for (address, balance) in [
         (listed, 9),

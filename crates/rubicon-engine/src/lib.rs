@@ -47,7 +47,7 @@ pub use rubicon_types::{
     varint,
 };
 pub use state::{
-    AccountDirectory, AddressStore, ChunkId, Manifest, MemoryAddresses, Replay, ShardState,
-    StateImport, StateSnapshot,
+    AccountDirectory, AddressStore, ChunkId, ChunkReader, Manifest, MemoryAddresses, Replay,
+    ShardState, StateImport, StateSnapshot,
 };
 pub use workers::SlotPool;

@@ -6,12 +6,16 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_archive::{ArchivedMasterBlock, OpeningStateLoader};
-use rubicon_ledger::PaymentsState;
+use rubicon_archive::{
+    ArchivedMasterBlock, OpeningStateLoader, OpeningStateReader, open_opening_state,
+};
+use rubicon_engine::{BlockError, CHUNK_ACCOUNT_COUNT, Manifest};
+use rubicon_ledger::{Account, PaymentsState};
 use rubicon_types::{Address, Header, encode};
 
 use crate::{
     History, IndexerError,
+    checkpoints::MAX_UNSEALED_BYTES,
     database::{Database, Row},
     error::Result,
     keys::{AccountIndex, Location, encode_index_key},
@@ -25,6 +29,7 @@ const BALANCE_ROW_INTERVAL: usize = 256;
 /// The most slots that one request adds up. The next request continues from there.
 const MAX_SUMMED_SLOTS: usize = 1 << 20;
 const ANCHOR_RETRY_DELAY: Duration = Duration::from_secs(1);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 impl Reader<'_> {
     /// The balance of `account` before `location`, unless missing history separates it from the anchor.
@@ -123,37 +128,110 @@ impl Reader<'_> {
         (encode_index_key(&prefix, location), encode(&balance).into())
     }
 
-    /// Makes the `balances` after the block with `header` the anchor of its shard.
-    fn write_anchor(&self, header: &Header, balances: Vec<(Address, u64)>) {
-        let location = Location::after_block(header.height);
+    /// Adds a balance row after the block at `height` for each of `balances`.
+    fn write_balances(&self, height: u64, balances: Vec<(Address, u64)>) {
+        let location = Location::after_block(height);
         let rows = (balances.into_iter())
             .map(|(address, balance)| self.create_balance_row(&address, location, balance));
         self.database.insert_balance_rows(rows.collect());
-        let anchor = Anchor {
-            height: header.height,
-            chain_time_ms: header.chain_time_ms,
-        };
-        self.database.update_tip(|tip| {
-            tip.shards
-                .entry(header.shard)
-                .and_modify(|shard| shard.anchor = Some(anchor));
+    }
+}
+
+/// The verified balances of a state, a chunk at a time. An error says why the rest is missing.
+type BalanceChunks = Box<dyn Iterator<Item = Result<Vec<(Address, u64)>, BlockError>> + Send>;
+
+/// What bounds the memory of an anchor's rows.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Checkpointer {
+    /// The follower runs, and starts the checkpoints.
+    Follower,
+    Anchor,
+}
+
+/// Makes the balances after the block with `header` the anchor of its shard, if `chunks` has all.
+async fn write_anchor(
+    database: &Arc<Database>,
+    header: &Header,
+    mut chunks: BalanceChunks,
+    checkpointer: Checkpointer,
+) -> Result<()> {
+    let height = header.height;
+    loop {
+        let job = database.run_job(move |reader| {
+            let write_rows = |balances| reader.write_balances(height, balances);
+            let result = chunks.next().map(|chunk| chunk.map(write_rows));
+            if checkpointer == Checkpointer::Anchor
+                && reader.database.count_unsealed_bytes() >= MAX_UNSEALED_BYTES
+            {
+                reader.database.seal_checkpoint().flush_trees()?;
+            }
+            Ok((result, chunks))
         });
+        match job.await? {
+            (None, _) => break,
+            (Some(Ok(())), rest) => chunks = rest,
+            (Some(Err(error)), _) => {
+                tracing::warn!(shard = header.shard.0, height, %error, "cannot read the balances of a state");
+                return Ok(());
+            }
+        }
+        while database.count_unsealed_bytes() >= 2 * MAX_UNSEALED_BYTES {
+            tokio::time::sleep(CHECKPOINT_POLL_INTERVAL).await;
+        }
     }
+    let anchor = Anchor {
+        height,
+        chain_time_ms: header.chain_time_ms,
+    };
+    database.update_tip(|tip| {
+        tip.shards
+            .entry(header.shard)
+            .and_modify(|shard| shard.anchor = Some(anchor));
+    });
+    Ok(())
 }
 
-fn list_balances(state: &PaymentsState) -> Vec<(Address, u64)> {
-    (state.capture_snapshot().accounts())
-        .map(|(address, account)| (address, account.balance))
-        .collect()
+/// Decodes `chunks`, which are in the order of [`Manifest::list_chunks`].
+fn decode_balances(
+    manifest: Manifest,
+    mut chunks: impl Iterator<Item = Result<Vec<u8>, BlockError>> + Send + 'static,
+) -> BalanceChunks {
+    Box::new((0..manifest.count_column_chunks()).map(move |number| {
+        let mut read_chunk = || chunks.next().unwrap_or(Ok(Vec::new()));
+        let addresses = manifest.decode_addresses(number, &read_chunk()?)?;
+        let accounts = manifest.decode_accounts::<Account>(number, &read_chunk()?)?;
+        let balances = accounts.into_iter().map(|account| account.balance);
+        Ok(addresses.into_iter().zip(balances).collect())
+    }))
 }
 
-/// Each account's balance, if `snapshot` is the state after the block with `header`.
-fn decode_balances(snapshot: &[u8], header: &Header) -> Option<Vec<(Address, u64)>> {
+fn list_balances(state: PaymentsState) -> BalanceChunks {
+    let snapshot = state.capture_snapshot();
+    let manifest = snapshot.manifest().clone();
+    let chunks = manifest
+        .list_chunks()
+        .map(move |id| snapshot.read_chunk(id));
+    decode_balances(manifest, chunks)
+}
+
+fn split_balances(balances: Vec<(Address, u64)>) -> BalanceChunks {
+    let mut balances = balances.into_iter();
+    Box::new(std::iter::from_fn(move || {
+        let chunk = Vec::from_iter(balances.by_ref().take(CHUNK_ACCOUNT_COUNT));
+        (!chunk.is_empty()).then_some(Ok(chunk))
+    }))
+}
+
+/// The balances in `reader`, if it starts as the opening state with `header`.
+fn read_opening_balances(mut reader: OpeningStateReader, header: &Header) -> Option<BalanceChunks> {
     if header.format.is_old() {
-        return legacy::decode_balances(snapshot, header);
+        let mut bytes = Vec::new();
+        reader.read_to_end(&mut bytes).ok()?;
+        return legacy::decode_balances(&bytes, header).map(split_balances);
     }
-    let state = PaymentsState::from_snapshot(snapshot).ok()?;
-    (state.final_header() == header).then(|| list_balances(&state))
+    let chunks = open_opening_state(reader, header).ok()?;
+    let manifest = chunks.manifest().clone();
+    Some(decode_balances(manifest, chunks.map(|chunk| Ok(chunk?.1))))
 }
 
 /// Whether `shard` has no valid anchor, or one in the older half of the retention window.
@@ -178,13 +256,13 @@ pub(crate) async fn write_opening_anchors(
             history.reader().genesis().get_header(shard),
             load_opening_state.clone(),
         );
-        let job = database.run_job(move |reader| {
-            if let Some(balances) = load(shard).and_then(|bytes| decode_balances(&bytes, &header)) {
-                reader.write_anchor(&header, balances);
-            }
-            Ok(())
+        let expected = header.clone();
+        let open = database.run_job(move |_| {
+            Ok(load(shard).and_then(|reader| read_opening_balances(reader, &expected)))
         });
-        job.await?;
+        if let Some(chunks) = open.await? {
+            write_anchor(database, &header, chunks, Checkpointer::Anchor).await?;
+        }
     }
     Ok(())
 }
@@ -196,17 +274,14 @@ pub(crate) async fn maintain_anchors(database: &Arc<Database>, history: &History
         tokio::time::sleep(ANCHOR_RETRY_DELAY).await;
         for header in select_anchors(database, history).await? {
             let balances = match header.format.is_old() {
-                true => legacy::restore_balances(history.reader(), &header).await,
+                true => (legacy::restore_balances(history.reader(), &header).await)
+                    .map(|balances| balances.map(split_balances)),
                 false => (history.reader().restore_state(&header).await)
-                    .map(|state| state.as_ref().map(list_balances)),
+                    .map(|state| state.map(list_balances)),
             };
             match balances {
-                Ok(Some(balances)) => {
-                    let job = database.run_job(move |reader| {
-                        reader.write_anchor(&header, balances);
-                        Ok(())
-                    });
-                    job.await?;
+                Ok(Some(chunks)) => {
+                    write_anchor(database, &header, chunks, Checkpointer::Follower).await?
                 }
                 Ok(None) => {}
                 Err(error) => {

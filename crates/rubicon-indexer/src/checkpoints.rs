@@ -13,7 +13,7 @@ use crate::{
     error::Result,
 };
 
-const MAX_UNSEALED_BYTES: u64 = 128 << 20;
+pub(crate) const MAX_UNSEALED_BYTES: u64 = 128 << 20;
 /// The most indexing that a restart repeats, while there are new rows and while there are none.
 const BUSY_INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_INTERVAL: Duration = Duration::from_secs(600);

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use rubicon_api::{is_key_file_exposed, read_key_file};
-use rubicon_archive::{ArchiveConfig, OpeningStateLoader};
+use rubicon_archive::{ArchiveConfig, OpeningStateLoader, OpeningStateReader};
 use rubicon_types::{
     Genesis, Hash, NodeEntry, NodeId, PublicKey, Role, SecretKey, ShardId, Topology,
 };
@@ -179,16 +179,17 @@ impl NodeConfig {
         }
     }
 
-    /// Reads `shard`'s opening snapshot, if this machine has it. The caller verifies it.
-    pub fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {
+    /// Opens `shard`'s opening snapshot, if this machine has it. The caller verifies it.
+    pub fn open_genesis_state(&self, shard: ShardId) -> Option<OpeningStateReader> {
         let directory = self.genesis_state_directory.as_ref()?;
-        fs::read(chain_files::get_snapshot_path(directory, shard)).ok()
+        let file = fs::File::open(chain_files::get_snapshot_path(directory, shard)).ok()?;
+        Some(Box::new(std::io::BufReader::new(file)))
     }
 
-    /// Wraps [`read_genesis_state`](Self::read_genesis_state) for replicas, archivers and indexers.
+    /// Wraps [`open_genesis_state`](Self::open_genesis_state) for replicas, archivers and indexers.
     pub fn create_genesis_loader(&self) -> OpeningStateLoader {
         let config = self.clone();
-        Arc::new(move |shard| config.read_genesis_state(shard).map(Into::into))
+        Arc::new(move |shard| config.open_genesis_state(shard))
     }
 }
 

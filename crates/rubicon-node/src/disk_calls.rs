@@ -12,7 +12,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_store::{Disk, DiskFile, FileMetadata};
+use rubicon_store::{Disk, DiskFile, FileMapping, FileMetadata};
 
 /// The calls in progress.
 #[derive(Default)]
@@ -113,6 +113,7 @@ impl DiskFile for Tracked<dyn DiskFile> {
         fn truncate(length: u64) -> io::Result<()>;
         fn sync() -> io::Result<()>;
         fn start_writeback(range: Range<u64>) -> io::Result<()>;
+        fn create_mapping(length: usize) -> io::Result<Option<FileMapping>>;
         fn evict_from_cache() -> ();
         fn wait_for_writeback(range: Range<u64>) -> io::Result<()>;
     }

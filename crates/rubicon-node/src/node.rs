@@ -11,7 +11,7 @@ use rubicon_consensus::{APPROVAL_MARKER_FILE, MasterChain, MasterParts};
 use rubicon_engine::Application;
 use rubicon_master::Committees;
 use rubicon_network::Network;
-use rubicon_replica::{GenesisStateLoader, ReplicaConfig, ReplicaRole, Replicas};
+use rubicon_replica::{OpeningStateLoader, ReplicaConfig, ReplicaRole, Replicas};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Disk, Location, RecordKey, Store, StoreConfig};
 use rubicon_types::{
@@ -35,7 +35,7 @@ pub struct NodeParts {
     /// The epoch starts that a node with an empty log begins with, so that retired keys cannot mislead it.
     pub trusted_starts: Vec<ApprovedEpochStart>,
     /// Provides the opening states that this machine has.
-    pub load_genesis_state: GenesisStateLoader,
+    pub load_genesis_state: OpeningStateLoader,
     /// Runs a block's slots in parallel.
     pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.

@@ -4,13 +4,15 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use anyhow::Result;
+use bytes::Bytes;
+use rubicon_archive::{BlockSource, restore_state};
 use rubicon_engine::{Application, ShardState};
 use rubicon_master::{CertifiedHeader, MasterState, ShardEntry};
 use rubicon_replica::{BatchCodec, ShardStore};
 use rubicon_store::Store;
 use rubicon_types::{Header, ShardId, ShardSet};
 
-use crate::branch::Branch;
+use crate::{Sources, branch::Branch};
 
 /// Archived master blocks that are copied too, so that collators can answer for recent payments.
 const RECENT_BLOCK_COUNT: u64 = 300;
@@ -54,6 +56,26 @@ enum SnapshotSource<'a, A: Application> {
     Directory(&'a ShardStore<A>),
     Archive,
     OpeningState,
+}
+
+/// The blocks with `headers`, which are newest first, each with the master block that lists it.
+struct ListedBlocks<'a, A: Application> {
+    sources: &'a Sources<A>,
+    headers: &'a [(u64, Header)],
+}
+
+impl<A: Application> BlockSource for ListedBlocks<'_, A> {
+    type Error = anyhow::Error;
+
+    async fn read_records(&mut self, _first_height: u64) -> Result<Vec<Bytes>> {
+        let Some((master_height, header)) = self.headers.split_off_last() else {
+            return Ok(Vec::new());
+        };
+        let record = self.sources.read_record(header).await?;
+        Ok(vec![record.ok_or_else(|| {
+            MissingData::for_shard_block(*master_height, header)
+        })?])
+    }
 }
 
 /// Verifies all of the data, and writes it if there is an output store.
@@ -255,7 +277,11 @@ impl<'a, A: Application> Assembly<'a, A> {
             if let Some(state) = self.read_snapshot(shard, height, source).await?
                 && state.final_header().hash() == expected_hash
             {
-                return self.apply_blocks(codec, state, headers).await;
+                let sources = self.branch.sources;
+                let source = &mut ListedBlocks { sources, headers };
+                let state = restore_state(state, source, None).await??;
+                codec.add_accounts(&state);
+                return Ok(state);
             }
         }
         Err(MissingData {
@@ -265,32 +291,12 @@ impl<'a, A: Application> Assembly<'a, A> {
         .into())
     }
 
-    async fn apply_blocks(
-        &self,
-        codec: &BatchCodec,
-        mut state: ShardState<A::Executor>,
-        headers: &[(u64, Header)],
-    ) -> Result<ShardState<A::Executor>> {
-        let sources = self.branch.sources;
-        let engine = sources.create_engine(state.final_header().shard);
-        codec.add_accounts(&state);
-        for (master_height, header) in headers.iter().rev() {
-            let block = sources.read_shard_block(codec, header).await?;
-            let block =
-                block.ok_or_else(|| MissingData::for_shard_block(*master_height, header))?;
-            engine.apply_block(&mut state, &block)?;
-            state.finalize_oldest();
-            codec.add_accounts(&state);
-        }
-        Ok(state)
-    }
-
-    /// The snapshots of the shard up to the height of `tip`, newest first.
+    /// The saved states of the shard up to the height of `tip`, newest first.
     async fn list_snapshots(&self, tip: &Header) -> Result<Vec<(u64, SnapshotSource<'a, A>)>> {
         let (sources, mut snapshots) = (self.branch.sources, Vec::new());
         for directory in &sources.directories {
             let source = SnapshotSource::Directory(&directory.shards[tip.shard.index()]);
-            let heights = directory.store.list_snapshots(tip.shard.0);
+            let heights = directory.shards[tip.shard.index()].list_saved_heights(tip.height);
             snapshots.extend(heights.into_iter().map(|height| (height, source.clone())));
         }
         let heights = sources
@@ -315,16 +321,15 @@ impl<'a, A: Application> Assembly<'a, A> {
     ) -> Result<Option<ShardState<A::Executor>>> {
         let sources = self.branch.sources;
         match source {
-            SnapshotSource::Directory(store) => Ok(store.read_snapshot(height).await),
+            SnapshotSource::Directory(store) => Ok(store
+                .restore_state(height, || sources.load_opening_state(shard))
+                .await),
             SnapshotSource::Archive => {
                 sources
                     .read_archive(async |archive| archive.read_snapshot(shard, height).await)
                     .await
             }
-            SnapshotSource::OpeningState => {
-                let bytes = sources.read_genesis_state(shard);
-                Ok(bytes.and_then(|bytes| ShardState::from_snapshot(&bytes).ok()))
-            }
+            SnapshotSource::OpeningState => Ok(sources.load_opening_state(shard)),
         }
     }
 }

@@ -174,7 +174,9 @@ async fn read_plan_state<A: Recoverable>(
     shard: ShardId,
 ) -> Result<ShardState<A::Executor>> {
     let height = plan.store.list_snapshots(shard.0).pop().unwrap_or(0);
-    let state = plan.shards[shard.index()].read_snapshot(height).await;
+    let state = plan.shards[shard.index()]
+        .restore_state(height, || None)
+        .await;
     state.with_context(|| format!("the plan has no snapshot of shard {shard}"))
 }
 

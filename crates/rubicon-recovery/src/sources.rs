@@ -11,9 +11,10 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use rubicon_archive::{
     Archive, ArchiveConfig, ArchiveError, ArchiveReader, ArchivedMasterBlock, derive_idle_block,
+    load_opening_state,
 };
 use rubicon_deploy::{Deployment, NodeConfig, RoleKind};
-use rubicon_engine::{Application, Block, Engine, EngineOf};
+use rubicon_engine::{Application, Block, Engine, EngineOf, ShardState};
 use rubicon_indexer::IndexedMasterBlock;
 use rubicon_master::{
     BlockSummary, FinalMasterBlock, FinalityVerifier, ForkEvidence, ProvenBlock, StateProof,
@@ -521,12 +522,9 @@ impl<A: Application> Sources<A> {
         if let Some(block) = self.read_shard_block(codec, header).await? {
             return Ok(Some(block));
         }
-        let engine = self.create_engine(header.shard);
         for directory in &self.directories {
-            let codec =
-                directory.shards[header.shard.index()].load_codec(&engine, self.chain_id, || {
-                    self.read_genesis_state(header.shard).map(Into::into)
-                });
+            let codec = directory.shards[header.shard.index()]
+                .load_codec(self.chain_id, || self.load_opening_state(header.shard));
             if let Some(block) = self.read_shard_block(codec.await, header).await? {
                 return Ok(Some(block));
             }
@@ -534,8 +532,11 @@ impl<A: Application> Sources<A> {
         Ok(None)
     }
 
-    pub(crate) fn read_genesis_state(&self, shard: ShardId) -> Option<Vec<u8>> {
-        (self.configs.iter()).find_map(|config| config.read_genesis_state(shard))
+    pub(crate) fn load_opening_state(&self, shard: ShardId) -> Option<ShardState<A::Executor>> {
+        let header = self.genesis.get_header(shard);
+        (self.configs.iter()).find_map(|config| {
+            load_opening_state(|shard| config.open_genesis_state(shard), &header)
+        })
     }
 
     /// Reads a block whose parent's accounts `codec` knows.
@@ -556,6 +557,20 @@ impl<A: Application> Sources<A> {
         }
         self.read_archive(async |archive| archive.read_shard_block(header).await)
             .await
+    }
+
+    /// Reads the commit record of a block, which needs no accounts.
+    pub(crate) async fn read_record(&self, header: &Header) -> Result<Option<bytes::Bytes>> {
+        for directory in &self.directories {
+            if let Some(record) = directory.shards[header.shard.index()]
+                .read_record(header)
+                .await
+            {
+                return Ok(Some(record));
+            }
+        }
+        let block = self.read_shard_block(&self.create_codec(), header).await?;
+        Ok(block.map(|block| block.record.clone()))
     }
 
     /// A slice whose block may have been pruned.

@@ -18,10 +18,9 @@ use crate::{
     inbound::Inbound,
     job_queue::{JobClass, Stage},
     prepared_block::PreparedBlock,
+    retention_rules::estimate_block_cost,
+    state_files::{Capture, SaveProgress, StateFiles},
 };
-
-/// What one block adds to the cost of a restart, in messages.
-const BLOCK_REPLAY_COST: u64 = 100;
 
 /// A shard's state and the unfinalized blocks on top of it.
 pub struct Chain<A: Application> {
@@ -66,20 +65,22 @@ pub(crate) struct SharedChain<A: Application> {
     pub lock: Arc<RwLock<Option<Chain<A>>>>,
     /// Set once recovery has finished reading the log.
     pub is_recovered: watch::Sender<bool>,
-    /// Messages made final since the last snapshot, with a charge for each block.
-    pub replay_cost: Mutex<u64>,
+    pub files: StateFiles,
+    pub save_progress: Mutex<SaveProgress>,
     /// What the newest block's inbound messages took, until the window has read it.
     pub inbound_usage: Mutex<Option<InboundUsage>>,
 }
 
 impl<A: Application> SharedChain<A> {
     pub fn new(inbound: Arc<Inbound<A>>) -> Self {
+        let blocks = inbound.loader.shard.clone();
         Self {
-            blocks: inbound.loader.shard.clone(),
+            files: StateFiles::new(blocks.process.store.clone(), blocks.id),
+            blocks,
             inbound,
             lock: Arc::default(),
             is_recovered: watch::Sender::new(false),
-            replay_cost: Mutex::new(0),
+            save_progress: Mutex::default(),
             inbound_usage: Mutex::default(),
         }
     }
@@ -94,6 +95,21 @@ impl<A: Application> SharedChain<A> {
         runtime
             .compute(priority, move || update(&shared, &mut guard))
             .await
+    }
+
+    /// Like [`Self::update_chain`], for a loaded state.
+    pub async fn update_state<R: Send + 'static>(
+        self: &Arc<Self>,
+        update: impl FnOnce(&mut ShardState<A::Executor>) -> R + Send + 'static,
+    ) -> R {
+        (self.update_chain(|_, chain| update(&mut get_loaded(chain).state))).await
+    }
+
+    /// Captures the final state, which must be loaded.
+    pub async fn capture_state(&self) -> Capture<A::Executor> {
+        let guard = self.lock.read().await;
+        let chain = guard.as_ref().expect("a state has been loaded");
+        Capture::new(&chain.state, chain.final_master_height)
     }
 
     /// Executes `job`. If it finishes the block, appends that to the log and returns its header.
@@ -235,7 +251,9 @@ impl<A: Application> SharedChain<A> {
         prepared: &PreparedBlock<A>,
         finality: Finality,
     ) -> FinalTip {
-        self.finalize_oldest(chain, &finality);
+        chain.state.finalize_oldest();
+        chain.final_master_height = finality.master_height;
+        self.save_progress.lock().log_cost += estimate_block_cost(&prepared.block.header);
         self.blocks.log.store_final_block(prepared, &finality);
         self.blocks
             .cache
@@ -248,15 +266,6 @@ impl<A: Application> SharedChain<A> {
             );
         }
         self.publish_final_state(chain)
-    }
-
-    /// Makes the oldest block of the state's unfinalized stack final.
-    pub fn finalize_oldest(&self, chain: &mut Chain<A>, finality: &Finality) {
-        chain.state.finalize_oldest();
-        chain.final_master_height = finality.master_height;
-        let header = chain.state.final_header();
-        *self.replay_cost.lock() +=
-            u64::from(header.external_count) + u64::from(header.internal_count) + BLOCK_REPLAY_COST;
     }
 
     fn publish_final_state(&self, chain: &Chain<A>) -> FinalTip {

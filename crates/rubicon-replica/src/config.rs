@@ -2,15 +2,12 @@
 
 use std::sync::Arc;
 
-use bytes::Bytes;
+use rubicon_archive::OpeningStateLoader;
 use rubicon_consensus::MasterChain;
 use rubicon_network::Network;
 use rubicon_runtime::Runtime;
 use rubicon_store::Store;
-use rubicon_types::{Genesis, SecretKey, ShardId};
-
-/// Returns a shard's genesis state snapshot, if this machine has it. May block.
-pub type GenesisStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync>;
+use rubicon_types::{Genesis, SecretKey};
 
 /// What a process does with its shards.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,7 +35,7 @@ pub struct ReplicaConfig {
     /// The collator's or validator's key.
     pub member_key: SecretKey,
     /// Used when the store has no snapshot. If it has no state either, the shard syncs from peers.
-    pub load_genesis_state: GenesisStateLoader,
+    pub load_genesis_state: OpeningStateLoader,
     /// Runs a block's slots in parallel.
     pub slot_pool: Option<Arc<rubicon_engine::SlotPool>>,
     /// The size of each shard's cache of inbound slices, beyond those that its next blocks read.

@@ -1,13 +1,14 @@
 //! The drivers of a process's shard replicas: they give `rubicon-shard`'s state machine its
 //! network, disk, threads and clock.
 //!
-//! Each shard has three tasks:
+//! Each shard has four tasks:
 //!
 //! | Module | Task |
 //! |---|---|
 //! | `driver` | Runs the state machine, and its actions in `batch_decoder`, `chain`, `fetch`, `signatures`, `state_sync` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
-//! | `retention` | Takes snapshots, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
+//! | `address_repair` | Checks the address file, and fetches its damaged chunks again |
+//! | `retention` | Saves the state in `state_files`, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
 //!
 //! `master_blocks` verifies and repairs the master blocks that any shard may still read. `recent_blocks`
 //! keeps the blocks whose results a collator must prove.
@@ -17,6 +18,7 @@
 //! All I/O and time go through `Runtime`, `Network` and `Store`, so the same code runs in the seeded
 //! simulator.
 
+mod address_repair;
 mod archival;
 mod archive_provider;
 mod backlog;
@@ -69,6 +71,7 @@ mod signatures;
 mod slices;
 mod snapshot;
 mod snapshot_server;
+mod state_files;
 mod state_sync;
 mod uplink;
 
@@ -76,7 +79,7 @@ pub use archive_provider::start_archive_provider;
 pub use batch::{BatchCodec, MAX_BATCH_BYTES, MAX_BATCH_PAYMENTS};
 pub use block_cache::FinalBlock;
 pub use blocks::ReadError;
-pub use config::{GenesisStateLoader, ReplicaConfig, ReplicaRole};
+pub use config::{ReplicaConfig, ReplicaRole};
 pub use context::ShardStatus;
 pub use faults::SliceFault;
 pub use handle::{ShardHandle, StateGuard};
@@ -86,4 +89,5 @@ pub use offline::ShardStore;
 pub use recent_blocks::{OUTCOME_WINDOW_MS, RECENT_BLOCK_COUNT};
 pub use replay::{ReplayError, ReplayReport, StoredChain};
 pub use replicas::Replicas;
+pub use rubicon_archive::OpeningStateLoader;
 pub use rubicon_shard::{Finality, MissingSlice};

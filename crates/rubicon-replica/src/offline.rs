@@ -3,9 +3,11 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use bytes::Bytes;
-use rubicon_engine::{AccountDirectory, Application, Block, EngineOf, ShardState};
+use rubicon_engine::{
+    AccountDirectory, Application, Block, BlockError, EngineOf, ShardState, decode_record_header,
+};
 use rubicon_master::CertifiedHeader;
-use rubicon_store::{Location, RecordKey, Store, StoreError};
+use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{Hash, Header, ShardId};
 use tokio::sync::OnceCell;
 
@@ -15,13 +17,12 @@ use crate::{
     prepared_block::PreparedBlock,
     protocol::ProvenSlice,
     shard_log::ShardLog,
-    snapshot::{create_snapshot_writer, decode_snapshot},
+    state_files::{Capture, FinalState, StateFiles},
 };
 
 /// One shard's records and snapshots in a store.
 pub struct ShardStore<A> {
-    store: Store,
-    shard: ShardId,
+    files: StateFiles,
     pub(crate) log: ShardLog,
     codec: OnceCell<BatchCodec>,
     application: PhantomData<A>,
@@ -31,8 +32,7 @@ impl<A: Application> ShardStore<A> {
     /// Indexes `records`, as listed by [`Store::open`].
     pub fn new(store: &Store, records: &[(RecordKey, Location)], shard: ShardId) -> Self {
         Self {
-            store: store.clone(),
-            shard,
+            files: StateFiles::new(store.clone(), shard),
             log: ShardLog::new(store.clone(), shard, records),
             codec: OnceCell::new(),
             application: PhantomData,
@@ -42,13 +42,12 @@ impl<A: Application> ShardStore<A> {
     /// The codec with the accounts that the process would have after a restart. Loaded on first use.
     pub async fn load_codec(
         &self,
-        engine: &EngineOf<A>,
         chain_id: Hash,
-        read_genesis_state: impl FnOnce() -> Option<Bytes>,
+        read_opening_state: impl FnOnce() -> Option<ShardState<A::Executor>>,
     ) -> &BatchCodec {
         let load = async || {
             let codec = BatchCodec::new(chain_id, AccountDirectory::default());
-            if let Some(state) = self.restore_state(engine, read_genesis_state).await {
+            if let Some(state) = self.restore_state(u64::MAX, read_opening_state).await {
                 codec.add_accounts(&state);
             }
             codec
@@ -56,32 +55,46 @@ impl<A: Application> ShardStore<A> {
         self.codec.get_or_init(load).await
     }
 
-    /// Applies the logged final blocks to the newest intact snapshot.
-    async fn restore_state(
-        &self,
-        engine: &EngineOf<A>,
-        read_genesis_state: impl FnOnce() -> Option<Bytes>,
-    ) -> Option<ShardState<A::Executor>> {
-        let (mut heights, mut state) = (self.store.list_snapshots(self.shard.0), None);
-        while state.is_none()
-            && let Some(height) = heights.pop()
-        {
-            state = self.read_snapshot(height).await;
-        }
-        let mut state = state.or_else(|| ShardState::from_snapshot(&read_genesis_state()?).ok())?;
-        while let Some(record) = self
-            .read_final_record(state.final_header().height + 1)
-            .await
-            && engine.apply_record(&mut state, &record.into()).is_ok()
-        {
-            state.finalize_oldest();
-        }
-        Some(state)
+    /// The heights up to `max_height` whose states the store has without its log, descending.
+    pub fn list_saved_heights(&self, max_height: u64) -> Vec<u64> {
+        self.files.list_saved_heights(max_height)
     }
 
-    async fn read_final_record(&self, height: u64) -> Option<Vec<u8>> {
-        let hash = self.log.get_final_hash(height)?;
-        Some(self.log.read_body(height, hash).await?.record)
+    /// The newest state up to `max_height` that the store leads to. The caller verifies its header.
+    pub async fn restore_state(
+        &self,
+        max_height: u64,
+        read_opening_state: impl FnOnce() -> Option<ShardState<A::Executor>>,
+    ) -> Option<ShardState<A::Executor>> {
+        let apply_records = async |start| {
+            let restore = (self.files).apply_records(&self.log, start, max_height, None);
+            Some(restore.await.ok()?.0.state)
+        };
+        for height in self.files.list_snapshots() {
+            if height <= max_height
+                && let Ok(start) = self.files.read_snapshot(height).await
+                && let Some(state) = apply_records(start).await
+            {
+                return Some(state);
+            }
+        }
+        let state = read_opening_state()?;
+        apply_records(FinalState {
+            state,
+            master_height: 0,
+        })
+        .await
+    }
+
+    /// The commit record of the block with `header`, whether or not the process saw it become final.
+    pub async fn read_record(&self, header: &Header) -> Option<Bytes> {
+        let record = (self
+            .log
+            .read_body(header.height, header.hash())
+            .await?
+            .record)
+            .into();
+        (decode_record_header(&record).ok()? == *header).then_some(record)
     }
 
     /// The block with `header`, verified against it, whether or not the process saw it become final.
@@ -127,21 +140,15 @@ impl<A: Application> ShardStore<A> {
         self.log.store_slice(height, destination, slice);
     }
 
-    /// The state in the snapshot at `height`, if it is intact. The caller verifies its header.
-    pub async fn read_snapshot(&self, height: u64) -> Option<ShardState<A::Executor>> {
-        let bytes = self.store.read_snapshot(self.shard.0, height).await.ok()?;
-        Some(decode_snapshot::<A>(&bytes).ok()?.state)
-    }
-
     /// Writes `state`, whose last block became final in master block `master_height`.
     pub async fn write_snapshot(
         &self,
         state: &ShardState<A::Executor>,
         master_height: u64,
-    ) -> Result<(), StoreError> {
-        let write = create_snapshot_writer(state, master_height);
-        (self.store)
-            .write_snapshot(self.shard.0, state.final_header().height, write)
-            .await
+    ) -> Result<(), BlockError> {
+        let capture = Capture::new(state, master_height);
+        self.files.copy_addresses(&capture)?;
+        (self.files.write_snapshot(capture).await)
+            .map_err(|error| BlockError::Storage(error.to_string()))
     }
 }

@@ -130,6 +130,13 @@ pub enum Request {
         /// The height.
         height: u64,
     },
+    /// One chunk of a shard's addresses, as far as the provider has it: `Vec<u8>`.
+    Addresses {
+        /// The shard.
+        shard: ShardId,
+        /// The chunk's number.
+        number: u32,
+    },
 }
 
 /// The first bytes of a batch's hash. A collision only costs another request.

@@ -1,18 +1,18 @@
-//! Restart: load a snapshot, apply the logged commit records, and re-plan the last block. Nothing is executed.
+//! Restart: load a snapshot, apply the later commit records, and re-plan the last block. Nothing is executed.
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_engine::{Application, ShardState};
+use rubicon_archive::read_opening_state;
+use rubicon_engine::Application;
 use rubicon_runtime::Priority;
 use rubicon_shard::FinalTip;
-use rubicon_store::StoreError;
 
 use crate::{
-    blocks::{BlockStore, ReadError},
+    blocks::ReadError,
     chain::{Chain, SharedChain},
     inbound::Inbound,
     replan::replan_block,
-    snapshot::decode_snapshot,
+    state_files::FinalState,
 };
 
 /// How long a starting collator waits for the slices that its last block read.
@@ -20,104 +20,68 @@ const REPLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Restores as much as the disk holds. Whatever is missing or damaged comes from peers afterwards.
 pub(crate) async fn recover_state(shared: &Arc<SharedChain<impl Application>>) -> Option<FinalTip> {
-    let shard = &shared.blocks;
-    let Some(mut chain) = load_newest_snapshot(shard).await else {
-        tracing::info!(shard = shard.id.0, "no usable snapshot; syncing from peers");
-        return None;
-    };
-    let snapshot_height = chain.state.final_header().height;
-    let mut is_applied = true;
-    while is_applied {
-        (chain, is_applied) = apply_next_record(shared, chain).await;
-    }
-    let tip = shared.install_chain(chain).await;
-    tracing::info!(
-        shard = shard.id.0,
-        snapshot_height,
-        height = shard.final_height(),
-        "recovered from disk"
-    );
-    Some(tip)
-}
-
-async fn load_newest_snapshot<A: Application>(shard: &Arc<BlockStore<A>>) -> Option<Chain<A>> {
+    let (shard, files) = (&shared.blocks, &shared.files);
     let (store, runtime) = (&shard.process.store, &shard.process.runtime);
-    for height in store.list_snapshots(shard.id.0).into_iter().rev() {
-        let result = match store.read_snapshot(shard.id.0, height).await {
-            Ok(bytes) => {
-                runtime
-                    .compute(Priority::Critical, move || decode_snapshot(&bytes))
-                    .await
-            }
-            // The snapshot may be intact. The store has failed, and the process is stopping.
-            Err(StoreError::Io { .. }) => std::future::pending().await,
+    for height in files.list_snapshots() {
+        let result = match files.load_snapshot(height, runtime).await {
+            Ok(start) => install_state(shared, start, true).await,
             Err(error) => Err(error.to_string()),
         };
+        if result.is_err() && store.watch_failure().borrow().is_some() {
+            // The snapshot may be intact, and the process is stopping.
+            return std::future::pending().await;
+        }
         match result {
-            Ok(chain) => return Some(chain),
+            Ok(tip) => return Some(tip),
             Err(error) => {
                 tracing::warn!(shard = shard.id.0, height, %error, "skipped a damaged snapshot");
-                // Pruning trusts the newest snapshot. The store reports its own failure.
+                // Rotation keeps the newest snapshots. The store reports its own failure.
                 let _ = store.delete_snapshot(shard.id.0, height).await;
             }
         }
     }
-    let task_shard = shard.clone();
+    let (task_shard, addresses) = (shard.clone(), files.addresses.clone());
     let load_genesis = move || {
-        let bytes = (task_shard.process.load_genesis_state)(task_shard.id)?;
-        let result = decode_genesis_state(&task_shard.process.genesis, task_shard.id, &bytes);
-        result.inspect_err(|error| tracing::warn!(shard = task_shard.id.0, %error, "skipped the genesis state")).ok()
+        let (process, id) = (&task_shard.process, task_shard.id);
+        let reader = (process.load_genesis_state)(id)?;
+        let state = read_opening_state(reader, &process.genesis.get_header(id), addresses);
+        Some(state.map(|state| FinalState {
+            state,
+            master_height: 0,
+        }))
     };
-    runtime.compute(Priority::Critical, load_genesis).await
-}
-
-pub(crate) fn decode_genesis_state<A: Application>(
-    genesis: &rubicon_types::Genesis,
-    shard: rubicon_types::ShardId,
-    bytes: &[u8],
-) -> Result<Chain<A>, String> {
-    let state = ShardState::from_snapshot(bytes).map_err(|error| error.to_string())?;
-    if *state.final_header() != genesis.get_header(shard) {
-        return Err(format!(
-            "the opening state of shard {shard} belongs to another genesis"
-        ));
-    }
-    Ok(Chain::new(state, 0))
-}
-
-/// Applies the account changes of the next final block in the log, and returns whether there was one.
-async fn apply_next_record<A: Application>(
-    shared: &Arc<SharedChain<A>>,
-    mut chain: Chain<A>,
-) -> (Chain<A>, bool) {
-    let shard = &shared.blocks;
-    let height = chain.state.final_header().height + 1;
-    let read_record = async {
-        let (hash, finality) = shard.log.read_finality(height).await?;
-        Some((shard.log.read_body(height, hash).await?.record, finality))
-    };
-    let Some((record, finality)) = read_record.await else {
-        return (chain, false);
-    };
-    let (task_shard, shared) = (shard.clone(), shared.clone());
-    let apply = move || {
-        let result = task_shard
-            .engines
-            .record_engine
-            .apply_record(&mut chain.state, &record.into());
-        match &result {
-            Ok(()) => shared.finalize_oldest(&mut chain, &finality),
-            Err(error) => {
-                tracing::warn!(shard = task_shard.id.0, height, %error, "skipped a logged block")
-            }
+    if let Some(result) = runtime.compute(Priority::Critical, load_genesis).await {
+        match async { install_state(shared, result?, false).await }.await {
+            Ok(tip) => return Some(tip),
+            Err(error) => tracing::warn!(shard = shard.id.0, %error, "skipped the genesis state"),
         }
-        (chain, result.is_ok())
-    };
-    shard
-        .process
-        .runtime
-        .compute(Priority::Critical, apply)
-        .await
+    }
+    tracing::info!(shard = shard.id.0, "no usable snapshot; syncing from peers");
+    None
+}
+
+/// Applies the stored records to `start`, and installs the result.
+async fn install_state<A: Application>(
+    shared: &Arc<SharedChain<A>>,
+    start: FinalState<A::Executor>,
+    has_snapshot: bool,
+) -> Result<FinalTip, String> {
+    let (shard, snapshot_height) = (&shared.blocks, start.state.final_header().height);
+    let runtime = Some(&shard.process.runtime);
+    let restore = (shared.files).apply_records(&shard.log, start, u64::MAX, runtime);
+    let (end, mut progress) = restore.await.map_err(|error| error.to_string())?;
+    progress.has_snapshot = has_snapshot;
+    let saved_height = progress.saved_height;
+    *shared.save_progress.lock() = progress;
+    let tip = (shared.install_chain(Chain::new(end.state, end.master_height))).await;
+    tracing::info!(
+        shard = shard.id.0,
+        snapshot_height,
+        saved_height,
+        height = tip.height,
+        "recovered from disk"
+    );
+    Ok(tip)
 }
 
 /// Rebuilds the last final block's groups from its parent's position, and fails if they differ

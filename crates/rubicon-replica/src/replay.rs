@@ -5,6 +5,8 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use bytes::Bytes;
+use rubicon_archive::{BlockSource, OpeningStateLoader, load_opening_state, restore_state};
 use rubicon_engine::{
     Application, BlockInputs, BuildError, Engine, EngineOf, InboundQueue, InboundSlice, PlanError,
     Segment, ShardState, create_revised_engine,
@@ -13,10 +15,7 @@ use rubicon_master::{FinalMasterBlock, FinalityVerifier};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{EpochConfig, Genesis, Hash, Header, Revisions, ShardId, ShardSet, Slice};
 
-use crate::{
-    config::GenesisStateLoader, offline::ShardStore, prepared_block::PreparedBlock,
-    recovery::decode_genesis_state, segments::list_sources, snapshot::decode_snapshot,
-};
+use crate::{offline::ShardStore, prepared_block::PreparedBlock, segments::list_sources};
 
 /// A block cannot be replayed, or the result differs.
 #[derive(Debug, thiserror::Error)]
@@ -77,7 +76,7 @@ pub struct StoredChain<A> {
     /// The stored master blocks by height.
     pub master_blocks: BTreeMap<u64, Arc<FinalMasterBlock>>,
     /// Provides the state at height 0.
-    pub load_genesis_state: GenesisStateLoader,
+    pub load_genesis_state: OpeningStateLoader,
 }
 
 impl<A: Application> StoredChain<A> {
@@ -93,15 +92,7 @@ impl<A: Application> StoredChain<A> {
         let header = &stored.block.header;
         let epoch = (self.finality.get_epoch(header.epoch))
             .ok_or(ReplayError::MissingEpoch(header.epoch))?;
-        let engine = self.create_engine(&epoch.config.to_unrevised_config(), shard);
-        let mut state = self.load_state(shard, height).await?;
-        for parent_height in state.final_header().height + 1..height {
-            let parent = reader.read_block(shard, parent_height).await?;
-            engine
-                .apply_block(&mut state, &parent.block)
-                .map_err(|error| ReplayError::Invalid(error.to_string()))?;
-            state.finalize_oldest();
-        }
+        let mut state = reader.load_state(shard, height - 1).await?;
         let parent_master_ref = state.final_header().master_ref;
         let engine = create_revised_engine(
             &self.application,
@@ -137,38 +128,12 @@ impl<A: Application> StoredChain<A> {
         })
     }
 
-    fn create_engine(&self, config: &EpochConfig, shard: ShardId) -> EngineOf<A> {
-        Engine::new(self.application.create_executor(config), shard, config)
+    fn load_opening_state(&self, shard: ShardId) -> Option<ShardState<A::Executor>> {
+        load_opening_state(&*self.load_genesis_state, &self.genesis.get_header(shard))
     }
 
-    /// The newest state of `shard` below `height`.
-    async fn load_state(
-        &self,
-        shard: ShardId,
-        height: u64,
-    ) -> Result<ShardState<A::Executor>, ReplayError> {
-        let snapshots = self.stores.iter().flat_map(|(store, _)| {
-            store
-                .list_snapshots(shard.0)
-                .into_iter()
-                .map(move |height| (height, store))
-        });
-        let chain = match snapshots
-            .filter(|snapshot| snapshot.0 < height)
-            .max_by_key(|snapshot| snapshot.0)
-        {
-            Some((height, store)) => store
-                .read_snapshot(shard.0, height)
-                .await
-                .map_err(|error| error.to_string())
-                .and_then(|bytes| decode_snapshot::<A>(&bytes)),
-            None => decode_genesis_state(
-                &self.genesis,
-                shard,
-                &(self.load_genesis_state)(shard).ok_or(ReplayError::MissingState(shard))?,
-            ),
-        };
-        chain.map(|chain| chain.state).map_err(ReplayError::Invalid)
+    fn create_engine(&self, config: &EpochConfig, shard: ShardId) -> EngineOf<A> {
+        Engine::new(self.application.create_executor(config), shard, config)
     }
 }
 
@@ -177,6 +142,25 @@ struct Reader<'a, A: Application> {
     chain: &'a StoredChain<A>,
     chain_id: Hash,
     shards: Vec<OnceLock<StoredShard<A>>>,
+}
+
+/// The blocks of one shard up to `last_height`.
+struct StoredBlocks<'a, A: Application> {
+    reader: &'a Reader<'a, A>,
+    shard: ShardId,
+    last_height: u64,
+}
+
+impl<A: Application> BlockSource for StoredBlocks<'_, A> {
+    type Error = ReplayError;
+
+    async fn read_records(&mut self, height: u64) -> Result<Vec<Bytes>, ReplayError> {
+        if height > self.last_height {
+            return Ok(Vec::new());
+        }
+        let stored = self.reader.read_block(self.shard, height).await?;
+        Ok(vec![stored.block.record.clone()])
+    }
 }
 
 struct StoredShard<A: Application> {
@@ -212,20 +196,42 @@ impl<'a, A: Application> Reader<'a, A> {
         })
     }
 
+    /// The state after the block at `height`: the newest one in any store, with the blocks of all.
+    async fn load_state(
+        &self,
+        shard: ShardId,
+        height: u64,
+    ) -> Result<ShardState<A::Executor>, ReplayError> {
+        let stores = &self.get_shard(shard).stores;
+        let store =
+            (stores.iter()).max_by_key(|store| store.list_saved_heights(height).first().copied());
+        let read_opening_state = || self.chain.load_opening_state(shard);
+        let store = store.ok_or(ReplayError::MissingState(shard))?;
+        let state = store.restore_state(height, read_opening_state).await;
+        let state = state.ok_or(ReplayError::MissingState(shard))?;
+        let mut source = StoredBlocks {
+            reader: self,
+            shard,
+            last_height: height,
+        };
+        (restore_state(state, &mut source, None).await?)
+            .map_err(|error| ReplayError::Invalid(error.to_string()))
+    }
+
     async fn read_block(
         &self,
         shard: ShardId,
         height: u64,
     ) -> Result<PreparedBlock<A>, ReplayError> {
         let StoredShard { engine, stores } = self.get_shard(shard);
-        let read_genesis_state = || (self.chain.load_genesis_state)(shard);
+        let read_opening_state = || self.chain.load_opening_state(shard);
         for log in stores.iter().map(|store| &store.log) {
             if let Some(hash) = log.get_final_hash(height)
                 && let Some((body, batches)) = log.read_block(height, hash).await
             {
                 // The accounts that the batches name may be in another store.
                 for store in stores {
-                    let codec = store.load_codec(engine, self.chain_id, read_genesis_state);
+                    let codec = store.load_codec(self.chain_id, read_opening_state);
                     if let Some(batches) = codec.await.decode_batches(batches.clone()) {
                         return PreparedBlock::decode(engine, hash, body.record, batches)
                             .map_err(ReplayError::Invalid);

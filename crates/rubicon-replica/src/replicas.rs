@@ -10,6 +10,7 @@ use rubicon_types::{NodeId, ShardId, ShardSet};
 use tokio::sync::{mpsc, watch};
 
 use crate::{
+    address_repair::keep_addresses,
     archival,
     batch_decoder::BatchDecoder,
     blocks::BlockStore,
@@ -180,6 +181,7 @@ impl<A: Application> Replicas<A> {
         set_entry(&self.mailboxes, id, Some(Arc::new(mailbox)));
         shard.spawn_task("replica", driver.run());
         shard.spawn_task("inbound", inbound.run());
+        shard.spawn_task("addresses", keep_addresses(snapshots.chain.clone()));
         shard.spawn_task("retention", retention::run(snapshots));
         self.handles.send_modify(|handles| {
             handles.push(handle);
@@ -197,15 +199,10 @@ impl<A: Application> Replicas<A> {
         handle.chain.blocks.stop_tasks();
         // A pruning pass may be waiting for the recovery.
         handle.chain.is_recovered.send_replace(true);
-        let (store, heights) = (
-            self.process.store.clone(),
-            self.process.store.list_snapshots(id.0),
-        );
-        self.process.runtime.spawn("snapshot_deletion", async move {
-            for height in heights {
-                // The store reports its own failure, and the process then stops.
-                let _ = store.delete_snapshot(id.0, height).await;
-            }
+        let store = self.process.store.clone();
+        self.process.runtime.spawn("state_deletion", async move {
+            // The store reports its own failure, and the process then stops.
+            let _ = store.delete_shard_files(id.0).await;
         });
     }
 

@@ -1,6 +1,6 @@
-//! What a replica must keep, and the snapshots that let it drop the rest.
+//! What a replica must keep, and the saved states that let it drop the rest.
 //!
-//! Before log segments are pruned, each shard has a snapshot that needs none of them, and has
+//! Before log segments are pruned, each shard has a saved state that needs none of them, and has
 //! appended again whatever is still needed from them: its last two final blocks (for the re-plan
 //! at restart), its unfinalized blocks (it may have voted for them), and the outgoing slices that
 //! their destinations may still read.
@@ -17,32 +17,59 @@ use rubicon_store::{Pruner, StoreError};
 use crate::{
     context::ShardMapWatch,
     outbox::{copy_outgoing_slices, repair_outbox},
-    retention_rules::{KeptHeights, compute_max_replay_cost},
-    snapshot::{Snapshots, write_snapshot},
+    retention_rules::{KeptHeights, compute_max_change_file_cost, compute_max_log_cost},
+    snapshot::{Snapshots, add_snapshot, save_state},
+    state_files::SaveProgress,
 };
 
-/// Takes snapshots to bound the restart time, and keeps the outgoing slices complete.
+/// Saves the state to bound the restart time, and keeps the outgoing slices complete.
 pub(crate) async fn run(snapshots: Arc<Snapshots<impl Application>>) {
     // The store reports its own failure, and the process then stops.
-    let _ = futures::try_join!(repair_outbox(&snapshots), take_snapshots(&snapshots));
+    let _ = futures::try_join!(
+        repair_outbox(&snapshots),
+        limit_log_replay(&snapshots),
+        limit_change_files(&snapshots)
+    );
 }
 
-async fn take_snapshots(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
-    let shard = &snapshots.chain.blocks;
+async fn limit_log_replay(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
     loop {
-        let account_count = shard.read_master_entry(|entry| entry.header.account_count);
-        let max_replay_cost =
-            compute_max_replay_cost(account_count, shard.process.runtime.random_u64());
-        while !shard.status.borrow().is_synced
-            || *snapshots.chain.replay_cost.lock() <= max_replay_cost
-        {
-            shard.height_advanced.notified().await;
-        }
-        write_snapshot(snapshots).await?;
+        let max_cost = compute_max_log_cost(snapshots.chain.blocks.process.runtime.random_u64());
+        wait_for_progress(snapshots, |progress| progress.log_cost > max_cost).await;
+        save_state(snapshots).await?;
     }
 }
 
-/// Releases log segments when the store asks. Shards take turns, which spreads the snapshot writes.
+async fn limit_change_files(snapshots: &Snapshots<impl Application>) -> Result<(), StoreError> {
+    let shard = &snapshots.chain.blocks;
+    loop {
+        let random_value = shard.process.runtime.random_u64();
+        let is_due = |progress: &SaveProgress| {
+            let account_count = shard.read_master_entry(|entry| entry.header.account_count);
+            // Until the first snapshot, change files depend on the opening state, which is outside the store.
+            let max_cost = match progress.has_snapshot {
+                true => compute_max_change_file_cost(account_count, random_value),
+                false => 0,
+            };
+            progress.change_file_cost > max_cost
+        };
+        wait_for_progress(snapshots, is_due).await;
+        add_snapshot(snapshots).await?;
+    }
+}
+
+/// Waits until the replica is synced, and `condition` holds.
+async fn wait_for_progress(
+    snapshots: &Snapshots<impl Application>,
+    condition: impl Fn(&SaveProgress) -> bool,
+) {
+    let shard = &snapshots.chain.blocks;
+    while !shard.status.borrow().is_synced || !condition(&snapshots.chain.save_progress.lock()) {
+        shard.height_advanced.notified().await;
+    }
+}
+
+/// Releases log segments when the store asks. Shards take turns, which spreads the writes.
 pub(crate) async fn run_pruner(
     mut pruner: Pruner,
     shard_watch: ShardMapWatch<Snapshots<impl Application>>,
@@ -75,13 +102,14 @@ async fn prepare_pruning(
         .await;
     shard.log.start_pruning(segment);
     let has_state = shard.status.borrow().has_state;
-    let snapshot_height = match shard.process.store.list_snapshots(shard.id.0).last() {
+    let saved_height = snapshots.chain.save_progress.lock().saved_height;
+    let saved_height = match saved_height {
         _ if !has_state => 0,
-        Some(&height) if shard.log.is_final_block_retained(height).await => height,
-        _ => write_snapshot(snapshots).await?,
+        Some(height) if shard.log.is_final_block_retained(height).await => height,
+        _ => save_state(snapshots).await?,
     };
     let kept_heights = KeptHeights {
-        snapshot_height,
+        saved_height,
         final_height: shard.final_height(),
         download_start_height: *snapshots.download_start_height.lock(),
         unarchived_height: shard.log.find_unarchived_height(segment),

@@ -1,22 +1,56 @@
-//! When a snapshot is due, and which blocks survive pruning. This module has no I/O.
+//! When a shard's state is saved, and which blocks survive pruning. This module has no I/O.
+//!
+//! A *replay cost* is in bytes of account changes, which a restart reads and applies.
 
-/// A snapshot is due when a restart would apply this many messages per account, plus up to half as
-/// many again so that shards and processes do not all write at once.
-const REPLAY_MESSAGES_PER_ACCOUNT: u64 = 6;
-const MIN_REPLAY_COST: u64 = 200_000;
+use rubicon_types::Header;
+
+/// The state is saved once the blocks that only the log holds cost this much.
+const MAX_LOG_COST: u64 = 4 << 20;
+/// The cost of finding one block in the log.
+pub(crate) const BLOCK_READ_COST: u64 = 2 << 10;
+const MESSAGE_COST: u64 = 10;
+const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 25;
+/// A change file costs at least this fraction of the log's budget, or [`MAX_LOG_COST`]. That bounds
+/// the number of files of a shard whose blocks are small.
+const CHANGE_FILES_PER_BUDGET: u64 = 256;
 /// Exceeds the distance from a replica's final block to any block that it has voted for: it votes
 /// only while synced (at most 8 blocks behind), and at most 4 blocks ahead.
 const MAX_VOTE_LEAD_BLOCKS: u64 = 16;
 
-/// The number of logged messages above which a snapshot is due.
-pub(crate) fn compute_max_replay_cost(account_count: u64, random_value: u64) -> u64 {
-    let percent = 100 + random_value % 50;
-    MIN_REPLAY_COST.max(account_count * REPLAY_MESSAGES_PER_ACCOUNT) * percent / 100
+/// What the block with `header` adds to a restart from the log.
+pub(crate) fn estimate_block_cost(header: &Header) -> u64 {
+    let message_count = u64::from(header.external_count) + u64::from(header.internal_count);
+    message_count * MESSAGE_COST + BLOCK_READ_COST
+}
+
+pub(crate) fn compute_change_file_cost(file_bytes: usize, budget_bytes: u64) -> u64 {
+    (file_bytes as u64).max(MAX_LOG_COST.min(budget_bytes / CHANGE_FILES_PER_BUDGET))
+}
+
+pub(crate) fn estimate_snapshot_bytes(account_count: u64) -> u64 {
+    account_count * SNAPSHOT_BYTES_PER_ACCOUNT
+}
+
+/// Adds up to half of `cost`, so that shards and processes do not all write at once.
+fn add_jitter(cost: u64, random_value: u64) -> u64 {
+    cost * (100 + random_value % 50) / 100
+}
+
+/// The cost of the unsaved blocks above which the state is saved.
+pub(crate) fn compute_max_log_cost(random_value: u64) -> u64 {
+    add_jitter(MAX_LOG_COST, random_value)
+}
+
+/// The cost of the change files above which a snapshot is due. So snapshots write no more than
+/// change files do, and a restart reads at most 2.5 snapshots' bytes.
+pub(crate) fn compute_max_change_file_cost(account_count: u64, random_value: u64) -> u64 {
+    add_jitter(estimate_snapshot_bytes(account_count), random_value)
 }
 
 /// The heights whose blocks must be copied out of the segments that are pruned.
 pub(crate) struct KeptHeights {
-    pub snapshot_height: u64,
+    /// The last height that the snapshots and change files reach.
+    pub saved_height: u64,
     /// The replica's own final height.
     pub final_height: u64,
     /// The first height that the latest snapshot download logs, or 0.
@@ -28,7 +62,7 @@ pub(crate) struct KeptHeights {
 
 impl KeptHeights {
     pub fn get_first_height(&self) -> u64 {
-        (self.snapshot_height.saturating_sub(1)).min(self.unarchived_height.unwrap_or(u64::MAX))
+        (self.saved_height.saturating_sub(1)).min(self.unarchived_height.unwrap_or(u64::MAX))
     }
 
     pub fn contains(&self, height: u64) -> bool {
@@ -44,21 +78,27 @@ mod tests {
     use super::*;
 
     const SYNCED: KeptHeights = KeptHeights {
-        snapshot_height: 100,
+        saved_height: 100,
         final_height: 110,
         download_start_height: 0,
         unarchived_height: None,
     };
 
     #[test]
-    fn snapshot_threshold_has_a_minimum_and_grows_with_the_accounts() {
-        assert_eq!(compute_max_replay_cost(0, 0), 200_000);
-        assert_eq!(compute_max_replay_cost(1_000_000, 50), 6_000_000);
-        assert_eq!(compute_max_replay_cost(1_000_000, 49), 8_940_000);
+    fn snapshot_threshold_grows_with_the_accounts() {
+        assert_eq!(compute_max_change_file_cost(1_000_000, 50), 25_000_000);
+        assert_eq!(compute_max_change_file_cost(2_000_000, 49), 74_500_000);
     }
 
     #[test]
-    fn blocks_are_kept_from_the_parent_of_the_snapshot() {
+    fn small_change_file_costs_a_bounded_share_of_the_budget() {
+        let costs = [(100, 256 << 10), (5_000, 256 << 10), (100, 1 << 40)]
+            .map(|(file_bytes, budget_bytes)| compute_change_file_cost(file_bytes, budget_bytes));
+        assert_eq!(costs, [1 << 10, 5_000, 4 << 20]);
+    }
+
+    #[test]
+    fn blocks_are_kept_from_the_parent_of_the_saved_state() {
         let results = [98, 99, 110, 1_000].map(|height| SYNCED.contains(height));
         assert_eq!(results, [false, true, true, true]);
     }

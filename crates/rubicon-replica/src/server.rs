@@ -19,6 +19,7 @@ use rubicon_types::{Hash, NodeId, ShardId, decode, encode};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::{
+    address_repair::read_address_chunk,
     blocks::BlockStore,
     context::{ShardMap, ShardMapWatch},
     master_blocks::collect_master_blocks,
@@ -157,6 +158,14 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             } => encode_response(self.read_slices(destination, &sources).await),
             Request::Snapshot { shard, request } => {
                 encode_response(self.read_snapshot(shard, request).await)
+            }
+            Request::Addresses { shard, number } => {
+                let read_chunk = async {
+                    let snapshots = self.shards.get(&shard).ok_or(Failure::Absent)?;
+                    self.acquire_slot().await?;
+                    (read_address_chunk(&snapshots.chain, number).await).ok_or(Failure::Absent)
+                };
+                encode_response(read_chunk.await)
             }
             Request::MasterBlocks { heights } => {
                 let master = &self.process.master;

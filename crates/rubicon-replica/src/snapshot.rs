@@ -1,29 +1,26 @@
-//! Writing and decoding shard snapshots.
-//!
-//! A snapshot is `master_height:u64` followed by the engine's state snapshot. The master height
-//! names the master block that made the snapshot's block final; it is 0 at genesis.
+//! Saves a running replica's state, so that a restart needs only the newest blocks of the log.
 
-use std::{io::Write, sync::Arc};
+use std::sync::Arc;
 
 use parking_lot::Mutex;
-use rubicon_engine::{Application, Executor, ShardState};
+use rubicon_engine::Application;
 use rubicon_store::StoreError;
-use rubicon_types::ByteReader;
 use tokio::sync::Notify;
 
-use crate::chain::{Chain, SharedChain};
+use crate::{
+    chain::SharedChain,
+    retention_rules::{compute_change_file_cost, estimate_snapshot_bytes},
+};
 
-/// The newest, and one to fall back on if it is damaged.
-const KEPT_SNAPSHOTS: usize = 2;
-
-/// Writes the snapshots of one shard.
+/// Writes the snapshots and change files of one shard.
 pub(crate) struct Snapshots<A: Application> {
     pub chain: Arc<SharedChain<A>>,
     /// The first height that the latest attempt to download a snapshot logs; 0 before any attempt.
     pub download_start_height: Mutex<u64>,
     /// Tells the retention task that a downloaded state is on no local disk, and may lack outgoing slices.
     pub outbox_repair: Notify,
-    write_lock: tokio::sync::Mutex<()>,
+    snapshot_lock: tokio::sync::Mutex<()>,
+    change_file_lock: tokio::sync::Mutex<()>,
 }
 
 impl<A: Application> Snapshots<A> {
@@ -31,64 +28,90 @@ impl<A: Application> Snapshots<A> {
         Self {
             download_start_height: Mutex::new(0),
             outbox_repair: Notify::new(),
-            write_lock: Default::default(),
+            snapshot_lock: Default::default(),
+            change_file_lock: Default::default(),
             chain,
         }
     }
 }
 
-/// Decodes a snapshot. The engine checks the state against the header in it; the caller checks that header.
-pub(crate) fn decode_snapshot<A: Application>(bytes: &[u8]) -> Result<Chain<A>, String> {
-    let mut reader = ByteReader::new(bytes);
-    let master_height = reader.read_u64().map_err(|error| error.to_string())?;
-    let state = ShardState::from_snapshot(reader.remaining()).map_err(|error| error.to_string())?;
-    Ok(Chain::new(state, master_height))
-}
-
-/// Captures the final state. Returns its height and a function that encodes it.
-pub(crate) async fn capture_snapshot<A: Application>(
-    chain: &SharedChain<A>,
-) -> (
-    u64,
-    impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<A>,
-) {
-    let guard = chain.lock.read().await;
-    let chain = guard.as_ref().expect("a state has been loaded");
-    let write = create_snapshot_writer(&chain.state, chain.final_master_height);
-    (chain.state.final_header().height, write)
-}
-
-/// Captures the final block's state, which master block `master_height` lists, for later encoding.
-pub(crate) fn create_snapshot_writer<E: Executor>(
-    state: &ShardState<E>,
-    master_height: u64,
-) -> impl FnOnce(&mut dyn Write) -> std::io::Result<()> + Send + use<E> {
-    let snapshot = state.capture_snapshot();
-    move |output| {
-        output.write_all(&master_height.to_le_bytes())?;
-        snapshot.write_to(output)
-    }
-}
-
-/// Writes the final state to disk, and returns its height.
+/// Saves the final state as a snapshot, and returns its height.
 pub(crate) async fn write_snapshot(
     snapshots: &Snapshots<impl Application>,
 ) -> Result<u64, StoreError> {
-    let shard = &snapshots.chain.blocks;
-    let _guard = snapshots.write_lock.lock().await;
-    let store = &shard.process.store;
-    *snapshots.chain.replay_cost.lock() = 0;
-    let (height, write) = capture_snapshot(&snapshots.chain).await;
-    // The snapshot's block must be durable first: its outgoing slices are not in the snapshot.
-    store.sync().await?;
-    store.write_snapshot(shard.id.0, height, write).await?;
-    for old_height in store
-        .list_snapshots(shard.id.0)
-        .into_iter()
-        .rev()
-        .skip(KEPT_SNAPSHOTS)
-    {
-        store.delete_snapshot(shard.id.0, old_height).await?;
-    }
+    let _guard = snapshots.snapshot_lock.lock().await;
+    save_as_snapshot(&snapshots.chain).await
+}
+
+/// Writes a snapshot that only shortens a restart. The change files continue across it, so the
+/// previous snapshot stays usable.
+pub(crate) async fn add_snapshot(
+    snapshots: &Snapshots<impl Application>,
+) -> Result<(), StoreError> {
+    let _guard = snapshots.snapshot_lock.lock().await;
+    write_snapshot_file(&snapshots.chain).await.map(drop)
+}
+
+async fn save_as_snapshot(chain: &SharedChain<impl Application>) -> Result<u64, StoreError> {
+    chain.save_progress.lock().log_cost = 0;
+    let height = write_snapshot_file(chain).await?;
+    chain.save_progress.lock().record_saved_height(height);
     Ok(height)
+}
+
+async fn write_snapshot_file(chain: &SharedChain<impl Application>) -> Result<u64, StoreError> {
+    chain.save_progress.lock().change_file_cost = 0;
+    let capture = chain.capture_state().await;
+    let height = capture.get_height();
+    // The snapshot's block must be durable first: its outgoing slices are not in the snapshot.
+    chain.blocks.process.store.sync().await?;
+    chain.files.write_snapshot(capture).await?;
+    chain.save_progress.lock().has_snapshot = true;
+    Ok(height)
+}
+
+/// Saves the final state, and returns its height. That takes a snapshot if it is smaller than the
+/// unsaved account changes, or if the log lacks one of them.
+pub(crate) async fn save_state(snapshots: &Snapshots<impl Application>) -> Result<u64, StoreError> {
+    let (chain, shard) = (&snapshots.chain, &snapshots.chain.blocks);
+    let account_count = shard.read_master_entry(|entry| entry.header.account_count);
+    let log_cost = chain.save_progress.lock().log_cost as usize;
+    let changes_cost = compute_change_file_cost(log_cost, shard.process.store.budget_bytes());
+    if estimate_snapshot_bytes(account_count) <= changes_cost {
+        return write_snapshot(snapshots).await;
+    }
+    if let Some(height) = write_changes(snapshots).await? {
+        return Ok(height);
+    }
+    // A snapshot that is being written may cover the missing record.
+    let _guard = snapshots.snapshot_lock.lock().await;
+    match write_changes(snapshots).await? {
+        Some(height) => Ok(height),
+        None => save_as_snapshot(chain).await,
+    }
+}
+
+/// Continues the saved state up to the final height, and returns that, unless a record is missing.
+async fn write_changes(snapshots: &Snapshots<impl Application>) -> Result<Option<u64>, StoreError> {
+    let (chain, shard) = (&snapshots.chain, &snapshots.chain.blocks);
+    let _guard = snapshots.change_file_lock.lock().await;
+    chain.save_progress.lock().log_cost = 0;
+    let final_height = shard.final_height();
+    // As for a snapshot, the blocks must be durable first.
+    shard.process.store.sync().await?;
+    loop {
+        let saved_height = chain.save_progress.lock().saved_height;
+        let Some(first_height) =
+            (saved_height.map(|height| height + 1)).filter(|height| *height <= final_height)
+        else {
+            return Ok(saved_height);
+        };
+        let write = (chain.files).write_changes(&shard.log, first_height..=final_height);
+        let Some((last_height, cost)) = write.await? else {
+            return Ok(None);
+        };
+        let mut progress = chain.save_progress.lock();
+        progress.record_saved_height(last_height);
+        progress.change_file_cost += cost;
+    }
 }

@@ -23,7 +23,7 @@ use rubicon_types::{Header, NodeId};
 
 use crate::{
     blocks::BlockStore,
-    chain::Chain,
+    chain::{Chain, SharedChain},
     peers::RETRY_DELAY,
     protocol::{BlockResponse, Request},
     snapshot::Snapshots,
@@ -100,7 +100,7 @@ async fn is_header_final(
 pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
     let shard = &snapshots.chain.blocks;
     *snapshots.download_start_height.lock() = shard.read_master_entry(|entry| entry.header.height);
-    let (peer, chain) = download_chain(shard).await?;
+    let (peer, chain) = download_chain(&snapshots.chain).await?;
     tracing::info!(
         shard = shard.id.0,
         height = chain.state.final_header().height,
@@ -116,14 +116,15 @@ pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> 
 }
 
 /// Returns a verified state, with the provider of its manifest.
-async fn download_chain<A: Application>(shard: &BlockStore<A>) -> Option<(NodeId, Chain<A>)> {
+async fn download_chain<A: Application>(chain: &SharedChain<A>) -> Option<(NodeId, Chain<A>)> {
+    let shard = &*chain.blocks;
     let (source, runtime) = (Replicas(shard), &shard.process.runtime);
     let account_count = shard.read_master_entry(|entry| entry.header.account_count);
     let mut download = SnapshotDownload::open(&source, account_count).await?;
     let import = SharedImport::<A::Executor>::default();
     for _ in 0..MAX_MANIFEST_COUNT {
         let (shared, manifest) = (import.clone(), download.manifest.clone());
-        let addresses = Arc::new(rubicon_engine::MemoryAddresses::default());
+        let addresses = chain.files.addresses.clone();
         let list_missing_chunks = move || {
             let mut slot = shared.write();
             let import = match slot.take() {

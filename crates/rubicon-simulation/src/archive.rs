@@ -3,7 +3,6 @@
 use std::{
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
 };
 
 use rubicon_archive::{Archive, ArchiveConfig, ArchiveReader, Archiver};
@@ -62,7 +61,7 @@ impl ArchiveDirectory {
             chain.genesis.clone(),
             chain.topology.clone(),
             self.open_archive(cluster),
-            Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+            rubicon_archive::create_opening_loader(snapshots),
         )
     }
 

@@ -42,6 +42,7 @@ pub(crate) struct Machine {
     is_clock_synchronized: bool,
     /// Whether a fault makes the disk return errors, so that the node is expected to exit.
     pub(crate) has_failing_disk: bool,
+    lacks_opening_states: bool,
     /// Whether a fault is in progress, which excludes others on this machine.
     pub(crate) has_fault: bool,
     /// The members that the node last knew. Like `members.json`, it survives the loss of the disk.
@@ -182,6 +183,11 @@ impl Cluster {
         (runtime, network)
     }
 
+    /// Makes later runs of node `id` start without the opening states, like a member that joined later.
+    pub fn remove_opening_states(&self, id: NodeId) {
+        self.lock_machine(id).lacks_opening_states = true;
+    }
+
     /// Starts node `id` from its disk, killing it first if it is running. A retired node stays stopped.
     pub fn start_node(&self, id: NodeId) {
         if self.chain.get_current_topology().is_released(id) {
@@ -190,7 +196,10 @@ impl Cluster {
         let (runtime, network) = self.start_process(id);
         let (budgets, snapshots) = (
             &self.chain.parameters.disk_budgets_bytes,
-            self.chain.opening_snapshots.clone(),
+            match self.lock_machine(id).lacks_opening_states {
+                true => Vec::new(),
+                false => self.chain.opening_snapshots.clone(),
+            },
         );
         let cache_sizes = &self.chain.parameters.inbound_caches_bytes;
         let trusted_starts = self.lock_machine(id).trusted_starts.clone();
@@ -205,7 +214,7 @@ impl Cluster {
             },
             genesis: self.chain.genesis.clone(),
             signing_key: self.chain.get_signing_key(id),
-            load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+            load_genesis_state: rubicon_archive::create_opening_loader(snapshots),
             slot_pool: None,
             inbound_cache_bytes: cache_sizes[id.index() % cache_sizes.len()],
             recent_block_count: self.chain.parameters.recent_block_count,
@@ -400,6 +409,7 @@ fn create_machine(runtime: &Runtime) -> Machine {
         boot_id: 0,
         is_clock_synchronized: false,
         has_failing_disk: false,
+        lacks_opening_states: false,
         has_fault: false,
         membership: None,
         trusted_starts: Vec::new(),

@@ -218,6 +218,12 @@ impl Cluster {
         }
     }
 
+    /// Fails the node's disk `operation_count` operations after it starts a file whose name has `prefix`.
+    pub fn fail_disk_at_file(&self, id: NodeId, prefix: &'static str, operation_count: u64) {
+        self.lock_machine(id).has_failing_disk = true;
+        (self.get_disk(id)).fail_after_creation(prefix, operation_count);
+    }
+
     fn end_fault(&self, id: NodeId, fault: &Fault) {
         match fault {
             Fault::Kill

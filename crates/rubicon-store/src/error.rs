@@ -37,10 +37,10 @@ pub enum StoreError {
     Pruned { segment: u64 },
     #[error("record at offset {} of log segment {} is damaged", location.offset, location.segment)]
     Damaged { location: Location },
-    #[error("snapshot of shard {shard} at height {height} does not exist")]
-    SnapshotNotFound { shard: u8, height: u64 },
-    #[error("snapshot of shard {shard} at height {height} is damaged")]
-    SnapshotDamaged { shard: u8, height: u64 },
+    #[error("{file_name} does not exist")]
+    FileNotFound { file_name: String },
+    #[error("{file_name} is damaged")]
+    FileDamaged { file_name: String },
     #[error("record of kind {kind} with {length_bytes} bytes has a reserved kind or is too large")]
     InvalidRecord { kind: u8, length_bytes: usize },
     #[error("{pending_bytes} bytes are waiting for the disk, over the limit of {limit_bytes}")]

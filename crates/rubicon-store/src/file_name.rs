@@ -3,7 +3,8 @@
 use std::fmt;
 
 use crate::{
-    Disk, Result, StoreError, error::IoContext, old_store::is_old_name, record::SegmentId,
+    ChangeFileId, Disk, Result, StoreError, error::IoContext, old_store::is_old_name,
+    record::SegmentId,
 };
 
 pub(crate) const FORMAT_VERSION: &str = "v5";
@@ -47,8 +48,14 @@ pub(crate) enum FileName {
         shard: u8,
         height: u64,
     },
+    Changes(ChangeFileId),
+    Addresses {
+        shard: u8,
+    },
     /// A snapshot that is being written. Recovery deletes it.
     PartialSnapshot,
+    /// The same for a change file.
+    PartialChanges,
     Marker(Marker),
     /// An empty file that makes earlier releases refuse the directory.
     VersionMarker,
@@ -99,6 +106,17 @@ impl FileName {
                 shard: shard.parse().ok()?,
                 height: height.parse().ok()?,
             }),
+            ["changes", FORMAT_VERSION, shard, first_height, last_height] => {
+                Some(Self::Changes(ChangeFileId {
+                    shard: shard.parse().ok()?,
+                    first_height: first_height.parse().ok()?,
+                    last_height: last_height.parse().ok()?,
+                }))
+            }
+            ["addresses", FORMAT_VERSION, shard] => Some(Self::Addresses {
+                shard: shard.parse().ok()?,
+            }),
+            ["changes", "partial"] => Some(Self::PartialChanges),
             ["snapshot", "partial"] => Some(Self::PartialSnapshot),
             _ => None,
         }
@@ -117,7 +135,17 @@ impl fmt::Display for FileName {
                     "snapshot.{FORMAT_VERSION}.{shard:03}.{height:012}"
                 )
             }
+            Self::Changes(ChangeFileId {
+                shard,
+                first_height,
+                last_height,
+            }) => write!(
+                formatter,
+                "changes.{FORMAT_VERSION}.{shard:03}.{first_height:012}.{last_height:012}"
+            ),
+            Self::Addresses { shard } => write!(formatter, "addresses.{FORMAT_VERSION}.{shard:03}"),
             Self::PartialSnapshot => write!(formatter, "snapshot.partial"),
+            Self::PartialChanges => write!(formatter, "changes.partial"),
             Self::VersionMarker => formatter.write_str(VERSION_MARKER_NAME),
             Self::Marker(Marker {
                 kind,

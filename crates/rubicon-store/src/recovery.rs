@@ -49,8 +49,9 @@ pub(crate) struct Recovery {
     /// The length of the last segment excludes its torn tail.
     pub segments: BTreeMap<u64, Segment>,
     pub records: Vec<(RecordKey, Location)>,
-    pub snapshots: BTreeSet<(u8, u64)>,
-    pub has_partial_snapshot: bool,
+    /// The snapshots and change files.
+    pub state_files: BTreeSet<FileName>,
+    pub partial_files: Vec<FileName>,
     pub has_version_marker: bool,
     pub markers: BTreeSet<Marker>,
     pub damage: Vec<Damage>,
@@ -79,10 +80,13 @@ pub(crate) fn recover_store(disk: &dyn Disk, chain_id: Hash) -> Result<Recovery>
     for name in FileName::list(disk)? {
         match name {
             FileName::Segment(id) => drop(segment_ids.insert(id.number, id)),
-            FileName::Snapshot { shard, height } => {
-                recovery.snapshots.insert((shard, height));
+            FileName::Snapshot { .. } | FileName::Changes(_) => {
+                recovery.state_files.insert(name);
             }
-            FileName::PartialSnapshot => recovery.has_partial_snapshot = true,
+            FileName::Addresses { .. } => {}
+            FileName::PartialSnapshot | FileName::PartialChanges => {
+                recovery.partial_files.push(name)
+            }
             FileName::VersionMarker => recovery.has_version_marker = true,
             FileName::Marker(marker) => drop(recovery.markers.insert(marker)),
         }

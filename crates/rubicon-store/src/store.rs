@@ -70,6 +70,7 @@ impl Drop for StopGuard {
 pub(crate) struct StoreState {
     /// `None` if the store is read-only.
     runtime: Option<Runtime>,
+    pub is_read_only: bool,
     pub disk: Arc<dyn Disk>,
     pub chain_id: Hash,
     pub config: StoreConfig,
@@ -78,8 +79,10 @@ pub(crate) struct StoreState {
     /// Held by the writer for as long as it runs.
     writer_lock: Arc<tokio::sync::Mutex<()>>,
     pub pruning: Arc<Pruning>,
-    pub snapshots: Mutex<BTreeSet<(u8, u64)>>,
+    /// The snapshots and change files.
+    pub state_files: Mutex<BTreeSet<FileName>>,
     pub snapshot_lock: Arc<tokio::sync::Mutex<()>>,
+    pub change_file_lock: Arc<tokio::sync::Mutex<()>>,
     pub completeness: Completeness,
     failure: watch::Sender<Option<StoreError>>,
     damage: Vec<Damage>,
@@ -107,15 +110,20 @@ impl Store {
         let mut recovery = recover_store(&*disk, chain_id)?;
         add_missing_ends(&*disk, &mut recovery)?;
         record_loss(&*disk, &recovery)?;
-        if recovery.has_partial_snapshot {
-            let name = FileName::PartialSnapshot.to_string();
+        for name in recovery.partial_files.iter().map(FileName::to_string) {
             disk.remove_file(&name).with_context("remove", &name)?;
         }
         let segment = SegmentWriter::resume(&*disk, &mut recovery, chain_id, runtime.random_u64())?;
         let (synced_length, sync_requests) =
             SyncedLength::open(&*disk, segment.id, segment.written_bytes)?;
         record_length(&*disk)?;
-        let (store, records) = Self::new(Some(runtime.clone()), disk, chain_id, config, recovery);
+        let (store, records) = Self::new(
+            Some(runtime.clone()),
+            disk,
+            chain_id,
+            Some(config),
+            recovery,
+        );
         let shared = &store.shared;
         shared.load_completeness()?;
         shared.consume_confirmation()?;
@@ -190,24 +198,27 @@ impl Store {
         chain_id: Hash,
     ) -> Result<(Self, Vec<(RecordKey, Location)>)> {
         let recovery = recover_store(&*disk, chain_id)?;
-        let (store, records) = Self::new(runtime, disk, chain_id, StoreConfig::default(), recovery);
+        let (store, records) = Self::new(runtime, disk, chain_id, None, recovery);
         store.shared.stop();
         store.shared.load_completeness()?;
         Ok((store, records))
     }
 
+    /// A read-only store has no `config`.
     fn new(
         runtime: Option<Runtime>,
         disk: Arc<dyn Disk>,
         chain_id: Hash,
-        config: StoreConfig,
+        config: Option<StoreConfig>,
         recovery: Recovery,
     ) -> (Self, Vec<(RecordKey, Location)>) {
+        let (is_read_only, config) = (config.is_none(), config.unwrap_or_default());
         let segment_bytes =
             (config.budget_bytes / SEGMENTS_PER_BUDGET).clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
         let random_value = runtime.as_ref().map_or(0, Runtime::random_u64);
         let shared = Arc::new(StoreState {
             runtime,
+            is_read_only,
             disk,
             chain_id,
             queue: Mutex::new(WriteQueue::new(recovery.segments, segment_bytes, chain_id)),
@@ -215,8 +226,9 @@ impl Store {
             writer_lock: Arc::default(),
             pruning: Arc::new(Pruning::new(config.budget_bytes, random_value)),
             config,
-            snapshots: Mutex::new(recovery.snapshots),
+            state_files: Mutex::new(recovery.state_files),
             snapshot_lock: Arc::default(),
+            change_file_lock: Arc::default(),
             completeness: Completeness::default(),
             failure: watch::Sender::new(None),
             damage: recovery.damage,

@@ -29,11 +29,11 @@ use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
-use rubicon_types::{Genesis, Role, ShardId, ShardSet, Topology, encode};
+use rubicon_types::{Genesis, Role, ShardSet, Topology, encode};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::{
-    Archive, ArchiveError, History, Result, Witness,
+    Archive, ArchiveError, History, OpeningStateLoader, Result, Witness,
     history::FAILURE_DELAY,
     legacy::IMPORT_EPOCH,
     protocol::{ArchiveProgress, ArchiverReport, ShardProgress},
@@ -51,9 +51,6 @@ const ACKNOWLEDGEMENT_INTERVAL: Duration = Duration::from_secs(2);
 const MARKER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Lets the process exit within 5 s of SIGTERM.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Returns a shard's opening snapshot, if this machine has it. May block.
-pub type OpeningStateLoader = Arc<dyn Fn(ShardId) -> Option<Bytes> + Send + Sync>;
 
 /// A running archiver. Cloning is cheap.
 #[derive(Clone)]

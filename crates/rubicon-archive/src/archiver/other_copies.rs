@@ -125,11 +125,8 @@ impl<A: Application> OtherCopies<A> {
                         && !own_ids
                             .iter()
                             .any(|own| own.format_name() == id.format_name())
-                        && let name = id.format_name()
-                        && let Some(snapshot) =
-                            ignore_invalid(source.archive().read_value::<Vec<u8>>(&name).await)?
                     {
-                        self.archive.write_snapshot(id, &snapshot).await?;
+                        self.archive.copy_snapshot(source.archive(), id).await?;
                     }
                 }
                 Ok(true)

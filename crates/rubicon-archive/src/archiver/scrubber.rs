@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::{FutureExt, future::OptionFuture};
 use futures::{StreamExt, stream};
 use rubicon_engine::Application;
 use rubicon_types::{Header, ShardId};
@@ -504,11 +505,15 @@ impl<'a, A: Application> Pass<'a, A> {
             let ids = self.reader.list_snapshot_ids(shard).await?;
             let mut intact_heights = Vec::new();
             for (index, id) in ids.iter().enumerate() {
+                let pace_reads = |byte_count| {
+                    let delay =
+                        (self.pacer).record_read(archiver.runtime.monotonic_us(), byte_count);
+                    OptionFuture::from(delay.map(|delay| archiver.runtime.sleep(delay))).map(drop)
+                };
                 if (index == 0 || id.height == 0)
-                    && let Some(byte_count) = self.reader.archive().check_snapshot(*id).await?
+                    && (self.reader.archive().check_snapshot(*id, pace_reads)).await?
                 {
                     intact_heights.push(id.master_height);
-                    self.pace_reads(byte_count).await;
                 }
             }
             if !intact_heights.contains(&0)

@@ -1,12 +1,14 @@
 //! The archiver's work while one restart epoch is the newest: follow, buffer, write, acknowledge.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, io::Read, sync::Arc};
 
 use bytes::Bytes;
-use futures::{FutureExt, StreamExt, TryStreamExt, future::join_all, stream};
-use rubicon_engine::{Application, ShardState};
+use futures::{
+    FutureExt, Stream as AsyncStream, StreamExt, TryStreamExt, future::join_all, stream,
+};
+use rubicon_engine::{Application, ChunkId, ChunkReader};
 use rubicon_master::MasterState;
-use rubicon_runtime::Priority;
+use rubicon_runtime::{Priority, Runtime};
 use rubicon_types::{Header, ShardId};
 
 use super::{
@@ -18,9 +20,10 @@ use crate::{
     abandoned::read_nearest_state,
     is_idle, legacy,
     master_blocks::{FullEntry, MASTER_STREAM},
+    open_opening_state,
     progress::ArchiveProgress,
     shard_blocks::{ShardObject, format_block_stream},
-    snapshots::SnapshotId,
+    snapshot_objects::SnapshotId,
     stream::{Stream, StreamWriter},
 };
 
@@ -326,18 +329,8 @@ impl<'a, A: Application> EpochWriter<'a, A> {
             let shard = entry.header.shard;
             if self.buffer.needs_snapshot(&entry.header)
                 && !self.pending_snapshots.contains_key(&shard)
-                && let Some(snapshot) = history.fetch_snapshot(&entry.header).await
+                && let Some(id) = history.archive_snapshot(epoch, &entry.header).await?
             {
-                let id = SnapshotId {
-                    epoch,
-                    shard,
-                    height: snapshot.height,
-                    master_height: snapshot.master_height,
-                };
-                history
-                    .archive()
-                    .write_snapshot(id, &snapshot.bytes)
-                    .await?;
                 self.pending_snapshots.insert(shard, id.master_height);
                 self.commit_progress().await?;
             }
@@ -354,26 +347,50 @@ impl<A: Application> Archiver<A> {
 
     /// Returns `false` if this machine has no valid opening state of `shard`.
     pub(super) async fn write_opening_state(&self, epoch: u32, shard: ShardId) -> Result<bool> {
-        let load = self.load_opening_state.clone();
+        let (load, archive) = (self.load_opening_state.clone(), self.history.archive());
         let header = self.history.reader().genesis().get_header(shard);
-        let is_valid = move |bytes: &Bytes| match header.format.is_old() {
-            true => legacy::has_snapshot_header(bytes, &header),
-            false => ShardState::<A::Executor>::from_snapshot(bytes)
-                .is_ok_and(|state| *state.final_header() == header),
-        };
-        let load_valid = move || load(shard).filter(is_valid);
-        let Some(bytes) = self.runtime.compute(Priority::Background, load_valid).await else {
-            return Ok(false);
-        };
         let id = SnapshotId {
             epoch,
             shard,
             height: 0,
             master_height: 0,
         };
-        self.history.archive().write_snapshot(id, &bytes).await?;
-        Ok(true)
+        if header.format.is_old() {
+            let read_state = move || {
+                let mut bytes = Vec::new();
+                load(shard)?.read_to_end(&mut bytes).ok()?;
+                legacy::has_snapshot_header(&bytes, &header).then_some(bytes)
+            };
+            return match self.runtime.compute(Priority::Background, read_state).await {
+                Some(bytes) => (archive.write_snapshot_object(id, &bytes).await).map(|()| true),
+                None => Ok(false),
+            };
+        }
+        let open = move || open_opening_state(load(shard)?, &header).ok();
+        let Some(chunks) = self.runtime.compute(Priority::Background, open).await else {
+            return Ok(false);
+        };
+        let manifest = chunks.manifest().clone();
+        let read_chunks = |ids| select_chunks(&self.runtime, chunks, ids);
+        (archive.write_snapshot(id, &manifest, &mut Default::default(), read_chunks)).await
     }
+}
+
+/// Yields the chunks with `ids`, which are in the order of `chunks`, up to an invalid one.
+fn select_chunks<R: Read + Send + 'static>(
+    runtime: &Runtime,
+    chunks: ChunkReader<R>,
+    ids: Vec<ChunkId>,
+) -> impl AsyncStream<Item = Bytes> {
+    stream::unfold((chunks, ids.into_iter()), |(mut chunks, mut ids)| {
+        runtime.compute(Priority::Background, move || {
+            let expected_id = ids.next()?;
+            let mut valid_chunks = chunks.by_ref().map_while(Result::ok);
+            let (id, bytes) = valid_chunks.find(|(id, _)| *id == expected_id)?;
+            chunks.manifest().verify_chunk(id, &bytes).ok()?;
+            Some((bytes.into(), (chunks, ids)))
+        })
+    })
 }
 
 /// Fetches the first master block from `height`, with the shard blocks that `start` lacks.

@@ -1,9 +1,8 @@
 //! Downloads a shard's current state from the replicas.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use borsh::BorshDeserialize;
-use bytes::Bytes;
 use futures::StreamExt;
 use rubicon_engine::Application;
 use rubicon_fetch::{
@@ -14,19 +13,16 @@ use rubicon_network::Channel;
 use rubicon_types::{Header, NodeId, decode, encode};
 
 use super::History;
-use crate::protocol::{Answer, HistoryRequest, HistoryResponse};
+use crate::{
+    Result,
+    protocol::{Answer, HistoryRequest, HistoryResponse},
+    snapshot_objects::SnapshotId,
+};
 
 /// How long a snapshot's master block may take, since a Byzantine replica can name a future one.
 const FINALITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each further manifest comes from another replica.
 const MAX_MANIFEST_COUNT: usize = 4;
-
-/// A verified snapshot of a final state.
-pub(crate) struct FetchedSnapshot {
-    pub height: u64,
-    pub master_height: u64,
-    pub bytes: Bytes,
-}
 
 /// The replicas' states at or after the block with the final header `oldest`.
 pub(crate) struct ReplicaStates<'a, A> {
@@ -74,38 +70,46 @@ impl<A: Application> SnapshotSource for ReplicaStates<'_, A> {
 }
 
 impl<A: Application> History<A> {
-    /// A snapshot at or after the block with the final `header`.
-    pub(crate) async fn fetch_snapshot(&self, header: &Header) -> Option<FetchedSnapshot> {
+    /// Copies a snapshot at or after the block with the final `header` to the archive's directory of
+    /// `epoch`. Returns `None` if no replica serves one.
+    pub(crate) async fn archive_snapshot(
+        &self,
+        epoch: u32,
+        header: &Header,
+    ) -> Result<Option<SnapshotId>> {
         let source = ReplicaStates {
             history: self,
             oldest: header,
         };
-        let mut download = SnapshotDownload::open(&source, header.account_count).await?;
-        for _ in 0..MAX_MANIFEST_COUNT {
-            if let Some(bytes) = collect_chunks(&download).await {
-                let (height, master_height) =
-                    (download.manifest.header().height, download.master_height);
+        let mut next_download = SnapshotDownload::open(&source, header.account_count).await;
+        // A provider may drop its capture while the stored chunks are checked, so that is done once.
+        let (mut intact_names, mut manifest_count) = (BTreeSet::new(), 0);
+        while let Some(download) = next_download {
+            let id = SnapshotId {
+                epoch,
+                shard: header.shard,
+                height: download.manifest.header().height,
+                master_height: download.master_height,
+            };
+            let read_chunks = |ids| {
+                (download.stream_chunks(ids)).scan((), |(), chunk| {
+                    std::future::ready(chunk.map(|(_, bytes)| bytes.into()))
+                })
+            };
+            let write = (self.archive()).write_snapshot(
+                id,
+                &download.manifest,
+                &mut intact_names,
+                read_chunks,
+            );
+            let is_written = write.await?;
+            manifest_count += 1;
+            if is_written || manifest_count == MAX_MANIFEST_COUNT {
                 download.finish();
-                return Some(FetchedSnapshot {
-                    height,
-                    master_height,
-                    bytes,
-                });
+                return Ok(is_written.then_some(id));
             }
-            download = download.reopen().await?;
+            next_download = download.reopen().await;
         }
-        None
+        Ok(None)
     }
-}
-
-/// Returns the encoding of [`rubicon_engine::StateSnapshot::write_to`].
-async fn collect_chunks(download: &SnapshotDownload<'_, impl SnapshotSource>) -> Option<Bytes> {
-    let mut bytes = download.manifest.encode();
-    let mut chunks = download.stream_chunks(download.manifest.list_chunks().collect());
-    while let Some(chunk) = chunks.next().await {
-        let (_, chunk) = chunk?;
-        bytes.extend((chunk.len() as u64).to_le_bytes());
-        bytes.extend(chunk);
-    }
-    Some(bytes.into())
 }

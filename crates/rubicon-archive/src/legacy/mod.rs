@@ -11,7 +11,10 @@ use rubicon_engine::Application;
 use rubicon_legacy::{self as legacy, view::to_old_header};
 use rubicon_types::{Header, encode};
 
-use crate::{ArchiveError, ArchiveReader, Result, shard_blocks::describe_block};
+use crate::{
+    ArchiveError, ArchiveReader, Result, shard_blocks::describe_block,
+    snapshot_objects::SnapshotObject,
+};
 
 /// The encoding of the block with `header`, if that has an old format and is idle.
 pub(crate) fn encode_idle_block(header: &Header) -> Option<Bytes> {
@@ -58,7 +61,9 @@ impl<A: Application> ArchiveReader<A> {
                 continue;
             }
             let restore = async {
-                let Some(snapshot) = self.archive().read_snapshot_bytes(id).await? else {
+                let Some(SnapshotObject::Old(snapshot)) =
+                    self.archive().read_snapshot_object(id).await?
+                else {
                     return Ok(None);
                 };
                 let describe = |error| ArchiveError::new_invalid(id.format_name(), error);

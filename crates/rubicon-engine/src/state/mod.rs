@@ -29,7 +29,7 @@ use rubicon_types::{
 pub(crate) use self::open::OpenAccounts;
 pub use self::{
     address_store::{AddressStore, MemoryAddresses},
-    checkpoint::{ChunkId, Manifest, StateImport, StateSnapshot},
+    checkpoint::{ChunkId, ChunkReader, Manifest, StateImport, StateSnapshot},
     directory::AccountDirectory,
     replay::Replay,
 };

@@ -51,13 +51,13 @@ fn create_opening_state(shard: ShardId) -> PaymentsState {
     )
 }
 
-fn encode_opening_state(shard: ShardId) -> Option<Bytes> {
+fn encode_opening_state(shard: ShardId) -> Option<rubicon_archive::OpeningStateReader> {
     let mut bytes = Vec::new();
     create_opening_state(shard)
         .capture_snapshot()
         .write_to(&mut bytes)
         .ok()?;
-    Some(bytes.into())
+    Some(Box::new(std::io::Cursor::new(bytes)))
 }
 
 fn create_genesis(states: &[PaymentsState], limits: Limits) -> Genesis {

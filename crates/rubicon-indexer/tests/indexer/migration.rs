@@ -1,6 +1,6 @@
 //! The database of a killed 0.3.0 indexer, whose chain the replicas have pruned.
 
-use std::{fs, path::Path, process::Command, sync::Arc};
+use std::{fs, path::Path, process::Command};
 
 use rubicon_client::{
     Client,
@@ -46,7 +46,7 @@ impl Fixture {
         let states =
             [0, 1].map(|shard| read_file(&format!("chain/genesis_state/shard-{shard}.snapshot")));
         let load_opening_state =
-            Arc::new(move |shard: ShardId| Some(states[shard.index()].clone().into()));
+            rubicon_archive::create_opening_loader(states.map(Into::into).into());
         let cluster = Cluster::start(
             Genesis::from_json(&read_file("chain/genesis.json")).unwrap(),
             load_opening_state,

@@ -132,8 +132,10 @@ impl OldLogs {
             .filter_map(|store| block_on(store.read_snapshot(shard.0, height)).ok());
         let opening = std::iter::once_with(|| {
             let mut configs = self.configs.iter().filter(|_| height == 0);
-            let state = configs.find_map(|config| config.read_genesis_state(shard))?;
-            Some(Bytes::from([&master_height[..], &state].concat()))
+            let mut reader = configs.find_map(|config| config.open_genesis_state(shard))?;
+            let mut bytes = master_height.to_vec();
+            reader.read_to_end(&mut bytes).ok()?;
+            Some(Bytes::from(bytes))
         });
         stored.chain(opening.flatten()).find_map(|bytes| {
             let value = accept(bytes.get(master_height.len()..)?)?;

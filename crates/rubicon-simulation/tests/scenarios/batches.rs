@@ -30,7 +30,7 @@ async fn open_stored_chain(cluster: &Cluster, id: NodeId) -> StoredChain<Payment
         finality: epochs.finality,
         master_blocks: rubicon_consensus::read_stored_blocks(&store, &records).await,
         stores: vec![(store, records)],
-        load_genesis_state: Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+        load_genesis_state: rubicon_archive::create_opening_loader(snapshots),
     }
 }
 

@@ -83,6 +83,8 @@ async fn start_download(
         filter(joiner, delivery)
     });
     cluster.fabric.set_downlink_rate(joiner, Some(bytes_per_s));
+    // Otherwise it has the addresses already.
+    cluster.remove_opening_states(joiner);
     cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
     let has_started = || !requests.lock().is_empty();
     (cluster.wait_until("the download starts", 10_000, has_started)).await;

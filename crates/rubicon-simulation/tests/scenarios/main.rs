@@ -33,6 +33,7 @@ mod reconfiguration;
 mod resources;
 mod restores;
 mod retired_keys;
+mod saved_states;
 mod seeds;
 mod silent_providers;
 mod sites;

@@ -286,7 +286,7 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
                 })
                 .await;
 
-            // The provider's stored snapshots at each chunk request.
+            // The provider's saved state at each chunk request.
             let observations = Arc::new(Mutex::new(Vec::new()));
             let (filter_cluster, filter_observations) = (cluster.clone(), observations.clone());
             cluster.set_filter(move |delivery| {
@@ -295,9 +295,10 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
                 }) = decode_request(&delivery)
                 {
                     let store = filter_cluster.get_node(delivery.recipient).unwrap().store;
-                    filter_observations
-                        .lock()
-                        .push(store.list_snapshots(DESTINATION.0));
+                    filter_observations.lock().push((
+                        store.list_snapshots(DESTINATION.0),
+                        store.list_change_files(DESTINATION.0),
+                    ));
                 }
                 Some(delivery.payload)
             });

@@ -9,7 +9,7 @@ use std::{
     time::UNIX_EPOCH,
 };
 
-use super::{Disk, DiskFile, FileMetadata};
+use super::{Disk, DiskFile, FileMapping, FileMetadata};
 use crate::{Result, StoreError, error::IoContext};
 
 /// A directory of the file system.
@@ -189,6 +189,10 @@ impl DiskFile for File {
         }
         bytes.truncate(filled);
         Ok(bytes)
+    }
+
+    fn create_mapping(&self, length: usize) -> io::Result<Option<FileMapping>> {
+        FileMapping::new(self, length).map(Some)
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {

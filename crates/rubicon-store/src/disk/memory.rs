@@ -29,6 +29,8 @@ struct DiskState {
     generation: u64,
     operation_count: u64,
     first_failing_operation: Option<u64>,
+    /// The arguments of [`MemoryDisk::fail_after_creation`].
+    failure_trigger: Option<(&'static str, u64)>,
     capacity_bytes: Option<u64>,
     sync_delay: RangeInclusive<Duration>,
 }
@@ -52,6 +54,7 @@ impl MemoryDisk {
             generation: 0,
             operation_count: 0,
             first_failing_operation: None,
+            failure_trigger: None,
             capacity_bytes: None,
             sync_delay: Duration::ZERO..=Duration::ZERO,
         };
@@ -137,6 +140,11 @@ impl MemoryDisk {
     pub fn fail_after(&self, operation_count: u64) {
         let mut state = self.state.lock();
         state.first_failing_operation = Some(state.operation_count + operation_count);
+    }
+
+    /// Calls [`MemoryDisk::fail_after`] just before the next creation of a file whose name starts with `prefix`.
+    pub fn fail_after_creation(&self, prefix: &'static str, operation_count: u64) {
+        self.state.lock().failure_trigger = Some((prefix, operation_count));
     }
 
     /// Returns the number of modifying operations, syncs included, that have succeeded.
@@ -237,6 +245,11 @@ impl Disk for MemoryDisk {
     }
 
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>> {
+        let trigger =
+            (self.state.lock().failure_trigger).take_if(|(prefix, _)| name.starts_with(*prefix));
+        if let Some((_, operation_count)) = trigger {
+            self.fail_after(operation_count);
+        }
         self.change_directory(|directory| Some(directory.insert(name.to_owned(), Arc::default())))?;
         self.open_file(name)
     }

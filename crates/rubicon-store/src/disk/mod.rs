@@ -1,11 +1,13 @@
 //! The file operations that the store needs, with a real and a simulated implementation.
 
 mod file;
+mod mapping;
 mod memory;
 
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 pub use file::FileDisk;
+pub use mapping::FileMapping;
 pub use memory::MemoryDisk;
 
 /// One flat directory. Changes to its entries are durable only after [`Disk::sync_directory`].
@@ -91,6 +93,11 @@ pub trait DiskFile: Send + Sync {
     /// Starts writing `range` to the device, so that a later sync has less to do.
     fn start_writeback(&self, _range: Range<u64>) -> io::Result<()> {
         Ok(())
+    }
+
+    /// Maps `length` bytes, which may extend beyond the file's end. A simulated file returns `None`.
+    fn create_mapping(&self, _length: usize) -> io::Result<Option<FileMapping>> {
+        Ok(None)
     }
 
     /// Advises the operating system to drop the file's synced content from its cache.

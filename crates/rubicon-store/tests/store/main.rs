@@ -1,5 +1,6 @@
 //! Tests of the store through its public API.
 
+mod address_file;
 mod completeness;
 mod crash;
 mod damage;

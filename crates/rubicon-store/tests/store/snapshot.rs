@@ -1,8 +1,8 @@
-//! Snapshots.
+//! Snapshots and change files.
 
-use std::io;
+use std::io::{self, Read};
 
-use rubicon_store::{Disk, MemoryDisk, StoreError};
+use rubicon_store::{ChangeFileId, Disk, MemoryDisk, StoreError};
 
 use crate::fixture::*;
 
@@ -23,7 +23,7 @@ fn snapshots_are_listed_read_and_deleted() {
         assert_eq!(store.list_snapshots(3), [0, 20]);
         assert!(matches!(
             store.read_snapshot(3, 1).await,
-            Err(StoreError::SnapshotNotFound { .. })
+            Err(StoreError::FileNotFound { .. })
         ));
     });
 }
@@ -37,7 +37,7 @@ fn flipped_truncated_or_renamed_snapshot_is_refused() {
         let is_damaged = async |height| {
             matches!(
                 store.read_snapshot(3, height).await,
-                Err(StoreError::SnapshotDamaged { .. })
+                Err(StoreError::FileDamaged { .. })
             )
         };
         for offset in 0..create_payload(1).len() as u64 + 8 {
@@ -96,5 +96,62 @@ fn snapshot_that_fills_the_disk_frees_its_space() {
         });
         result.await.unwrap_err();
         assert_eq!(disk.get_used_bytes(), used_bytes);
+    });
+}
+
+#[test]
+fn streamed_snapshot_is_verified_only_if_it_was_read_whole_and_intact() {
+    run_simulated(1, async |runtime| {
+        let disk = MemoryDisk::new(1);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        write_snapshot(&store, 1).await.unwrap();
+        let read_prefix = async |length: usize| {
+            let (mut reader, mut bytes) = (store.open_snapshot(3, 1).await?, vec![0; length]);
+            (bytes.chunks_mut(50)).for_each(|piece| reader.read_exact(piece).unwrap());
+            reader.verify_checksum().map(|()| bytes)
+        };
+        let length = create_payload(1).len();
+        assert_eq!(read_prefix(length).await.unwrap(), create_payload(1));
+        read_prefix(length - 1).await.unwrap_err();
+        flip_bit(&disk, "snapshot.v5.003.000000000001", 7);
+        read_prefix(length).await.unwrap_err();
+    });
+}
+
+#[test]
+fn change_files_survive_a_crash_and_are_bound_to_their_heights() {
+    run_simulated(1, async |runtime| {
+        let disk = MemoryDisk::new(1);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        let create_id = |shard, first_height, last_height| ChangeFileId {
+            shard,
+            first_height,
+            last_height,
+        };
+        let ids = [create_id(3, 2, 9), create_id(3, 10, 11), create_id(4, 1, 1)];
+        for id in ids.into_iter().rev() {
+            let payload = create_payload(id.last_height).to_vec();
+            store.write_change_file(id, payload).await.unwrap();
+        }
+        disk.crash();
+        let name = "changes.v5.004.000000000001.00000000000";
+        (disk.rename_file(&format!("{name}1"), &format!("{name}2"))).unwrap();
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        assert_eq!(store.list_change_files(3), ids[..2]);
+        assert_eq!(
+            store.read_change_file(ids[0]).await.unwrap(),
+            create_payload(9)
+        );
+        let result = store.read_change_file(create_id(4, 1, 2)).await;
+        assert!(matches!(result, Err(StoreError::FileDamaged { .. })));
+
+        write_snapshot(&store, 1).await.unwrap();
+        let addresses = store.open_address_file(3);
+        addresses.write_range(0, &[Default::default()]).unwrap();
+        addresses.sync().unwrap();
+        store.delete_shard_files(3).await.unwrap();
+        let mut names = disk.list_files().unwrap();
+        names.retain(|name| name.contains(".v5.003"));
+        assert_eq!((names, store.list_change_files(4).len()), (vec![], 1));
     });
 }

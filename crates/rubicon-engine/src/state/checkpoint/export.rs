@@ -1,10 +1,6 @@
 //! Encodes the chunks of a shard's final state, while the state goes on changing.
 
-use std::{
-    io::{self, Write},
-    marker::PhantomData,
-    sync::Arc,
-};
+use std::{marker::PhantomData, sync::Arc};
 
 use rubicon_types::{
     Address, Header, ProcessingPosition,
@@ -164,16 +160,5 @@ impl<E: Executor> StateSnapshot<E> {
             let accounts = (self.manifest).decode_accounts(number, &self.encode_accounts(number));
             (addresses.into_iter()).zip(accounts.expect("the state matches its root"))
         })
-    }
-
-    /// Writes the manifest and every chunk as one stream, which [`ShardState::read_snapshot`] reads.
-    pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
-        writer.write_all(&self.manifest.encode())?;
-        for id in self.manifest.list_chunks() {
-            let chunk = self.read_chunk(id).map_err(io::Error::other)?;
-            writer.write_all(&(chunk.len() as u64).to_le_bytes())?;
-            writer.write_all(&chunk)?;
-        }
-        Ok(())
     }
 }

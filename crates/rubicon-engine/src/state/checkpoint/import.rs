@@ -1,13 +1,13 @@
 //! Assembles a shard's state from untrusted chunks.
 
-use std::{io::Read, marker::PhantomData, sync::Arc};
+use std::{marker::PhantomData, sync::Arc};
 
 use parking_lot::Mutex;
 use rubicon_types::{Address, DecodeError, state_tree::Column};
 
 use super::{ChunkId, Manifest};
 use crate::{
-    AddressStore, Executor, MemoryAddresses, ShardState, SnapshotError,
+    AddressStore, Executor, ShardState, SnapshotError,
     state::{
         address_book::AddressBook,
         columns::Columns,
@@ -170,45 +170,5 @@ impl<E: Executor> StateImport<E> {
             self.manifest.header,
             self.manifest.position,
         ))
-    }
-}
-
-impl<E: Executor> ShardState<E> {
-    /// Loads the untrusted stream of [`StateSnapshot::write_to`](crate::StateSnapshot::write_to), one chunk at a time,
-    /// and moves its addresses to `store`. The caller must check that [`final_header`](Self::final_header) is the one it expects.
-    pub fn read_snapshot(
-        reader: &mut dyn Read,
-        store: Arc<dyn AddressStore>,
-    ) -> Result<Self, SnapshotError> {
-        let (import, mut chunk) = (
-            StateImport::new(Manifest::read_from(reader)?, store),
-            Vec::new(),
-        );
-        for id in import.manifest.list_chunks() {
-            let describe = |error| DecodeError(format!("{id}: {error}"));
-            let mut length = [0; 8];
-            reader.read_exact(&mut length).map_err(describe)?;
-            chunk.clear();
-            let length = u64::from_le_bytes(length);
-            let read_length = reader
-                .take(length)
-                .read_to_end(&mut chunk)
-                .map_err(describe)?;
-            if read_length as u64 != length {
-                return Err(
-                    DecodeError(format!("{id} has {read_length} of {length} bytes")).into(),
-                );
-            }
-            import.add_chunk(id, &chunk)?;
-        }
-        if reader.read(&mut [0])? > 0 {
-            return Err(DecodeError("the snapshot has trailing bytes".into()).into());
-        }
-        import.finish()
-    }
-
-    /// Like [`read_snapshot`](Self::read_snapshot), and keeps the addresses in memory.
-    pub fn from_snapshot(mut bytes: &[u8]) -> Result<Self, SnapshotError> {
-        Self::read_snapshot(&mut bytes, Arc::new(MemoryAddresses::default()))
     }
 }

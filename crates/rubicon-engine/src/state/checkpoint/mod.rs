@@ -16,9 +16,11 @@ mod chunks;
 mod export;
 mod import;
 mod manifest;
+mod stream;
 
 pub use self::{
     export::StateSnapshot,
     import::StateImport,
     manifest::{ChunkId, Manifest},
+    stream::ChunkReader,
 };

@@ -267,7 +267,12 @@ async fn remove_floor_records(cluster: &Cluster, node: NodeId) {
         payloads.push((*key, store.read(*location).await.unwrap()));
     }
     store.close().await.unwrap();
-    for name in (disk.list_files().unwrap().iter()).filter(|name| !name.starts_with("snapshot.")) {
+    let is_state_file = |name: &String| {
+        ["snapshot.", "changes.", "addresses."]
+            .iter()
+            .any(|kind| name.starts_with(kind))
+    };
+    for name in (disk.list_files().unwrap().iter()).filter(|name| !is_state_file(name)) {
         disk.remove_file(name).unwrap();
     }
     let (store, _) = open_store();

@@ -143,7 +143,7 @@ fn storage_that_stops_answering_fails_readiness_within_12_seconds() {
             chain.genesis.clone(),
             chain.topology.clone(),
             Archive::from_store(store.clone(), chain.chain_id),
-            Arc::new(move |shard| snapshots.get(shard.index()).cloned()),
+            rubicon_archive::create_opening_loader(snapshots),
         );
         let is_ready = || archiver.check_readiness().is_ok();
         cluster
