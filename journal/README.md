@@ -54,6 +54,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Shard certificates](shard-certificates.md) | Ed25519 lists or BLS aggregates |
 | [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |
 | [Early master_ref](early-master-ref.md) | Naming a master height before it is final |
+| [Cumulative votes](cumulative-votes.md) | Tick votes in place of standalone certificates and the inclusion duty |
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
 | [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |

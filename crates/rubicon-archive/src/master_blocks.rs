@@ -56,10 +56,7 @@ impl ArchivedMasterBlock {
             return old.certifications.get(index).copied();
         }
         let entry = self.full.as_ref()?.block.headers.get(index)?;
-        Some((
-            entry.certified_at_ms,
-            entry.certificate.signers().iter().count() as u32,
-        ))
+        Some((entry.certified_at_ms, entry.signers.iter().count() as u32))
     }
 
     /// Proves the header at `index` of [`headers`](Self::headers), if there is one.

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use object_store::memory::InMemory;
 use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{
-    Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, SignerSet,
+    CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterState, SignerSet,
     derive_validator_keys,
 };
 use rubicon_types::{
@@ -77,13 +77,9 @@ fn extend_chain(
             ..Header::default()
         };
         header.position_hash = derive_idle_position(&header).hash();
-        let certificate = Certificate::Ed25519 {
-            signers: SignerSet::default(),
-            signatures: Vec::new(),
-        };
         let headers = vec![CertifiedHeader {
             header,
-            certificate,
+            signers: SignerSet::default(),
             certified_at_ms: 0,
         }];
         let block;

@@ -5,8 +5,8 @@ use rubicon_master::ProvenBlock;
 use rubicon_types::{decode, encode};
 
 use crate::message::{
-    Acknowledgement, ConsensusMessage, EpochRequest, LeaderMessage, PeerRequest, ProviderRequest,
-    RecoveryQueryResponse, StoredBlockReport, Submission, TickMessage, Update,
+    ConsensusMessage, EpochRequest, LeaderMessage, PeerRequest, ProviderRequest,
+    RecoveryQueryResponse, StoredBlockReport, TickMessage, Update,
 };
 use crate::witness::{Comparison, WitnessReport};
 
@@ -25,14 +25,14 @@ pub fn reencode_messages(bytes: &[u8]) -> impl Iterator<Item = Vec<u8>> {
         reencode_value::<ConsensusMessage>(bytes),
         reencode_value::<(u32, PeerRequest)>(bytes),
         reencode_value::<RecoveryQueryResponse>(bytes),
-        reencode_value::<Submission>(bytes),
+        reencode_value::<rubicon_master::Readiness>(bytes),
         reencode_value::<ProviderRequest>(bytes),
         reencode_value::<EpochRequest>(bytes),
         reencode_value::<Update>(bytes),
         reencode_value::<LeaderMessage>(bytes),
         reencode_value::<TickMessage>(bytes),
         reencode_value::<StoredBlockReport>(bytes),
-        reencode_value::<Acknowledgement>(bytes),
+        reencode_value::<rubicon_master::SupportReport>(bytes),
         reencode_value::<WitnessReport>(bytes),
         reencode_value::<Comparison>(bytes),
     ];

@@ -3,14 +3,14 @@
 use std::{sync::Arc, time::Duration};
 
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent,
-    Readiness, RunId, StateProof, SyncStatement, VoteSigner,
+    FinalMasterBlock, FinalityVerifier, ForkEvidence, MasterState, OwnerEvent, Readiness, RunId,
+    StateProof, SyncStatement, VoteSigner,
 };
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
 use rubicon_types::{
-    ConfigError, Epoch, Header, MemberSet, NodeId, SecretKey, ShardSet, SignedConfigChange, encode,
+    ConfigError, Epoch, Header, MemberSet, SecretKey, ShardSet, SignedConfigChange, encode,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -31,11 +31,11 @@ const MAX_QUEUED_OWNER_EVENTS: usize = 1024;
 pub struct Voter(Mailbox);
 
 impl Voter {
-    /// Votes for the block of `owner` with `header`. The caller must have re-executed the block,
-    /// checked its signatures and stored it durably. A repeated call repeats the acknowledgement.
-    pub fn report_stored_block(&self, header: &Header, owner: NodeId) {
-        let event = Event::BlockStored(Box::new(header.clone()), owner);
-        self.0.send_event(event);
+    /// Votes for the block with `header`. The caller must have re-executed the block, checked its
+    /// signatures and stored it durably.
+    pub fn report_stored_block(&self, header: &Header) {
+        self.0
+            .send_event(Event::BlockStored(Box::new(header.clone())));
     }
 }
 
@@ -44,7 +44,7 @@ impl Voter {
 pub struct Certifier(Mailbox);
 
 impl Certifier {
-    /// Submits a block whose record this process has stored durably, in place of its shard's last one.
+    /// Submits a block whose record this process has stored durably.
     /// From now on the block can become final, until another one is final at its height.
     pub fn submit_header(&self, header: Header) {
         self.0.send_event(Event::HeaderSubmitted(Box::new(header)));
@@ -259,13 +259,6 @@ impl MasterChain {
         let mailbox = self.mailbox.clone();
         mailbox.send_input(Input::OwnerSubscribed(sender));
         (Certifier(mailbox), receiver)
-    }
-
-    /// Sends `certified` to each leader, and to all validators if it is overdue, until its shard has a
-    /// final block at its height.
-    pub fn submit_certificate(&self, certified: CertifiedHeader) {
-        self.mailbox
-            .send_event(Event::CertificateSubmitted(Box::new(certified)));
     }
 
     /// Sends `readiness` to the leader, and to each new one within a tick.

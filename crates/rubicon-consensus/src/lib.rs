@@ -61,7 +61,7 @@ use mailbox::Mailbox;
 use record::{MASTER_SHARD, RecordKind, read_record};
 use runner::EpochRunner;
 
-pub use message::{Acknowledgement, decode_tick_vote, decode_vote, is_epoch_end_proposal};
+pub use message::{decode_tick_vote, decode_vote, is_epoch_end_proposal};
 
 pub use offline::{
     append_checkpoint, append_final_block, list_stored_blocks, read_fork_evidence,

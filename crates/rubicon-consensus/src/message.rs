@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    CertifiedHeader, CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock,
-    QuorumCertificate, Readiness, TickVote, VoteSubject,
+    CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock, QuorumCertificate,
+    TickVote, VoteSubject,
 };
-use rubicon_types::{Hash, Header, ShardId, Signature, decode};
+use rubicon_types::{Hash, Header, Signature, decode};
 
 use crate::waiting::WaitReason;
 
@@ -54,10 +54,35 @@ impl LeaderMessage {
 /// What the leader needs to certify a tick's blocks.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum TickMessage {
-    /// `voted_at_ms` is when the vote was first sent to any leader.
-    Vote { vote: TickVote, voted_at_ms: u64 },
+    Vote {
+        vote: TickVote,
+        stored_times: StoredTimes,
+    },
     /// A block that the sending collator has stored durably.
     Header(Box<Header>),
+}
+
+/// When the voter stored each block of its vote, on its chain clock. The owners' windows follow these
+/// times, so they must not depend on when a leader gets the vote.
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct StoredTimes {
+    voted_at_ms: u64,
+    /// How long before that, in the order of the blocks.
+    ages_ms: Vec<u16>,
+}
+
+impl StoredTimes {
+    pub fn new(voted_at_ms: u64, times_ms: impl Iterator<Item = u64>) -> Self {
+        let compute_age = |time_ms| voted_at_ms.saturating_sub(time_ms).min(u16::MAX.into()) as u16;
+        Self {
+            voted_at_ms,
+            ages_ms: times_ms.map(compute_age).collect(),
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u64> {
+        (self.ages_ms.iter()).map(|&age_ms| self.voted_at_ms.saturating_sub(age_ms.into()))
+    }
 }
 
 /// Tells a validator's consensus process that another of its processes has stored a block.
@@ -66,19 +91,6 @@ pub(crate) struct StoredBlockReport {
     pub header: Header,
     /// The signature of the validator's tick vote for this block alone.
     pub signature: Signature,
-}
-
-/// Tells a shard's owner that the sending verifier has stored a block that is late to become final.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct Acknowledgement {
-    /// The block's shard.
-    pub shard: ShardId,
-    /// The hash of the header that the verifier computed.
-    pub block_hash: Hash,
-    /// The verifier's clock when the block was verified and durable.
-    pub stored_at_ms: u64,
-    /// A vote for this block alone.
-    pub vote: rubicon_master::Vote,
 }
 
 /// Returns the subject of the vote in a payload of `Channel::Consensus`, for monitors and tests.
@@ -138,23 +150,6 @@ pub(crate) struct PeerReport {
     pub sole_collector: Option<(u64, u16)>,
     /// The time since the peer's last finalization or start.
     pub stalled_ms: u64,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) enum Submission {
-    Certificates(Vec<CertifiedHeader>),
-    Readiness(Readiness),
-}
-
-impl Submission {
-    /// Bounds the verification that one message can cause before its origin is muted.
-    pub const MAX_CERTIFICATES: usize = 8;
-
-    /// Splits `certificates` into messages.
-    pub fn split_certificates(certificates: &[CertifiedHeader]) -> impl Iterator<Item = Self> {
-        (certificates.chunks(Self::MAX_CERTIFICATES))
-            .map(|chunk| Self::Certificates(chunk.to_vec()))
-    }
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{
-    CertifiedHeader, MasterBlock, QuorumCertificate, Readiness, TickVote, VoteSubject,
-};
+use rubicon_master::{MasterBlock, QuorumCertificate, TickVote, VoteSubject};
 use rubicon_types::{Hash, Header, Signature, decode, encode};
 
 use crate::message::{
     ConsensusMessage, LeaderMessage, PeerRequest, ProviderRequest, RecoveryQueryResponse,
-    Submission, TickMessage, Vote,
+    StoredTimes, TickMessage, Vote,
 };
 
 /// Encodes a vote, or with `block` a proposal.
@@ -54,23 +52,23 @@ pub fn encode_quorum_certificate(certificate: QuorumCertificate) -> Vec<u8> {
     encode(&ConsensusMessage::Certificate(certificate))
 }
 
-pub fn encode_shard_certificates(certificates: Vec<CertifiedHeader>) -> Vec<u8> {
-    encode(&Submission::Certificates(certificates))
-}
-
-pub fn encode_readiness(readiness: Readiness) -> Vec<u8> {
-    encode(&Submission::Readiness(readiness))
-}
-
 pub fn encode_tick_vote(vote: TickVote) -> Vec<u8> {
     encode(&TickMessage::Vote {
         vote,
-        voted_at_ms: 0,
+        stored_times: StoredTimes::default(),
     })
 }
 
 pub fn encode_header(header: Header) -> Vec<u8> {
     encode(&TickMessage::Header(Box::new(header)))
+}
+
+/// Returns the header in a payload of `Channel::Tick`.
+pub fn decode_header(payload: &[u8]) -> Option<Header> {
+    match decode(payload).ok()? {
+        TickMessage::Header(header) => Some(*header),
+        TickMessage::Vote { .. } => None,
+    }
 }
 
 /// Encodes a proposal for collators, in the view that equals the height of `block`.

@@ -24,7 +24,7 @@ pub struct MasterBlock {
     pub readiness: Vec<Readiness>,
     /// [`MasterState::hash`](crate::MasterState::hash) after this block.
     pub state_hash: Hash,
-    /// The signatures of each [`Certificate::TickVotes`](crate::Certificate::TickVotes).
+    /// The votes of the headers' signers.
     pub tick_votes: TickVoteBundle,
     /// The change that this block makes the chain's next revision.
     pub config_change: Option<Arc<SignedConfigChange>>,
@@ -47,7 +47,7 @@ pub struct BlockSummary {
     pub header_count: u32,
     /// The Merkle root of the headers' hashes.
     pub headers_root: Hash,
-    /// The hash of the certificates, their times, the readiness statements, the tick votes and
+    /// The hash of the headers' signers and times, the readiness statements, the tick votes and
     /// any configuration change or epoch end.
     pub evidence_hash: Hash,
     /// [`MasterBlock::state_hash`].
@@ -133,13 +133,13 @@ impl MasterBlock {
 
     /// Hashes all evidence but the configuration of `epoch_end`.
     pub(crate) fn hash_signatures(&self) -> Hash {
-        let certificates: Vec<_> = self
+        let signers: Vec<_> = self
             .headers
             .iter()
-            .map(|entry| (&entry.certificate, entry.certified_at_ms))
+            .map(|entry| (&entry.signers, entry.certified_at_ms))
             .collect();
         let evidence = (
-            certificates,
+            signers,
             &self.readiness,
             &self.tick_votes,
             &self.config_change,

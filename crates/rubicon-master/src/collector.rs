@@ -1,8 +1,8 @@
-//! Collects votes for one header or owner fault until they form a certificate.
+//! Collects votes against one owner until they form a certificate.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use rubicon_types::{Hash, Header, ShardId, Signature, VoteScheme, verify_signatures};
+use rubicon_types::{ShardId, Signature, VoteScheme, verify_signatures};
 
 use crate::{
     Certificate, Committees, OwnerFault, SignerSet, Vote, bls, compute_quorum,
@@ -32,21 +32,12 @@ enum ParsedVote {
 }
 
 impl VoteCollector {
-    /// Starts collecting votes for `header`.
-    pub fn new(committees: &Committees, header: &Header) -> Self {
-        Self::for_subject(committees, header.shard, &header.hash())
-    }
-
     /// Starts collecting votes for `fault`.
     pub fn for_owner_fault(committees: &Committees, fault: &OwnerFault) -> Self {
-        Self::for_subject(committees, fault.shard, &fault.hash())
-    }
-
-    fn for_subject(committees: &Committees, shard: ShardId, subject_hash: &Hash) -> Self {
         Self {
             committees: committees.clone(),
-            shard,
-            message: committees.encode_message(subject_hash),
+            shard: fault.shard,
+            message: committees.encode_message(&fault.hash()),
             voters: BTreeSet::new(),
             verified: Votes::new(),
             unverified: Votes::new(),

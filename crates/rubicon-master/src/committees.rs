@@ -1,4 +1,4 @@
-//! Each shard's committee, and batch verification of its certificates.
+//! Each shard's committee, and the verification of its failover votes.
 
 use std::sync::{Arc, OnceLock};
 
@@ -8,7 +8,7 @@ use rubicon_types::{
 };
 
 use crate::{
-    Certificate, CertifiedHeader, Readiness, SignerSet, bls,
+    Certificate, OwnerFault, Readiness, SignerSet, bls,
     vote::{VOTE_NAMESPACE, VoteMessage, encode_vote_message},
 };
 
@@ -25,11 +25,13 @@ pub enum CertificateError {
         /// The failed check.
         reason: &'static str,
     },
-    /// A batch gives one verdict; verify its certificates singly to find the invalid ones.
-    #[error("a batch of {certificate_count} certificates has an invalid signature")]
+    /// The failover votes are not those of their signers for this subject.
+    #[error("certificate of shard {shard} at height {height} has an invalid signature")]
     InvalidSignature {
-        /// The size of the batch.
-        certificate_count: usize,
+        /// The subject's shard.
+        shard: ShardId,
+        /// The subject's height.
+        height: u64,
     },
     /// A master block's tick votes fail the named check.
     #[error("the tick votes are invalid: {0}")]
@@ -44,7 +46,7 @@ pub enum CertificateError {
     },
 }
 
-/// Verifies certificates and readiness statements of one epoch. Cheap to clone.
+/// Verifies tick votes and readiness statements of one epoch. Cheap to clone.
 #[derive(Clone)]
 pub struct Committees(Arc<Inner>);
 
@@ -53,13 +55,6 @@ struct Inner {
     /// Decompressed at first use, because most processes never need most keys.
     bls_keys: OnceLock<Option<Vec<bls::PublicKey>>>,
     committee_sums: Vec<OnceLock<bls::PublicKey>>,
-}
-
-struct CertifiedSubject<'a> {
-    shard: ShardId,
-    height: u64,
-    message: VoteMessage,
-    certificate: &'a Certificate,
 }
 
 impl Committees {
@@ -97,98 +92,53 @@ impl Committees {
         entry.map_or(&[], |entry| &entry.committee)
     }
 
-    /// Verifies `headers` as one batch.
-    pub fn verify_certificates<'a>(
+    /// Checks that `certificate` has a quorum's votes for `fault`.
+    pub fn verify_certificate(
         &self,
-        headers: impl IntoIterator<Item = &'a CertifiedHeader>,
+        fault: &OwnerFault,
+        certificate: &Certificate,
     ) -> Result<(), CertificateError> {
-        let create_subject = |certified: &'a CertifiedHeader| {
-            let header = &certified.header;
-            if header.epoch != self.0.epoch.number() {
-                return Err(CertificateError::Malformed {
-                    shard: header.shard,
-                    height: header.height,
-                    reason: "the header belongs to another epoch",
-                });
-            }
-            Ok(CertifiedSubject {
-                shard: header.shard,
-                height: header.height,
-                message: self.encode_message(&header.hash()),
-                certificate: &certified.certificate,
-            })
+        let OwnerFault { shard, height, .. } = *fault;
+        let create_error = |reason| CertificateError::Malformed {
+            shard,
+            height,
+            reason,
         };
-        let subjects: Result<Vec<_>, _> = headers.into_iter().map(create_subject).collect();
-        self.verify_subjects(&subjects?)
-    }
-
-    fn verify_subjects(&self, subjects: &[CertifiedSubject]) -> Result<(), CertificateError> {
-        let (mut ed25519_checks, mut bls_checks) = (Vec::new(), Vec::new());
-        for subject in subjects {
-            let (shard, message) = (subject.shard, &subject.message);
-            let malformed = |reason| CertificateError::Malformed {
-                shard,
-                height: subject.height,
-                reason,
-            };
-            self.check_shape(shard, subject.certificate)
-                .map_err(malformed)?;
-            match subject.certificate {
-                Certificate::Ed25519 {
-                    signers,
-                    signatures,
-                } => ed25519_checks.extend(signers.iter().zip(signatures).map(
-                    |(index, signature)| {
-                        self.create_ed25519_check(shard, index, message, *signature)
-                    },
-                )),
-                Certificate::Bls { signers, signature } => bls_checks.push(bls::Check {
-                    key: self
-                        .sum_signer_keys(shard, signers)
-                        .ok_or(malformed("the epoch has an invalid bls_key"))?,
-                    message,
-                    signature: bls::Signature::uncompress(signature)
-                        .map_err(|_| malformed("the signature is not a curve point"))?,
+        self.check_shape(shard, certificate).map_err(create_error)?;
+        let message = &self.encode_message(&fault.hash());
+        let is_valid = match certificate {
+            Certificate::Ed25519 {
+                signers,
+                signatures,
+            } => verify_signatures(
+                VOTE_NAMESPACE,
+                signers.iter().zip(signatures).map(|(index, signature)| {
+                    self.create_ed25519_check(shard, index, message, *signature)
                 }),
-                Certificate::TickVotes { .. } => unreachable!("check_shape refuses this variant"),
-            }
-        }
-        if verify_signatures(VOTE_NAMESPACE, ed25519_checks) && bls::verify_batch(&bls_checks) {
-            return Ok(());
-        }
-        Err(CertificateError::InvalidSignature {
-            certificate_count: subjects.len(),
-        })
-    }
-
-    /// Returns the members of `headers` that have a valid certificate, in their order.
-    pub fn retain_valid(&self, mut headers: Vec<CertifiedHeader>) -> Vec<CertifiedHeader> {
-        if self.verify_certificates(&headers).is_err() {
-            headers.retain(|certified| self.verify_certificates([certified]).is_ok());
-        }
-        headers
+            ),
+            Certificate::Bls { signers, signature } => bls::verify_batch(&[bls::Check {
+                key: self
+                    .sum_signer_keys(shard, signers)
+                    .ok_or(create_error("the epoch has an invalid bls_key"))?,
+                message,
+                signature: bls::Signature::uncompress(signature)
+                    .map_err(|_| create_error("the signature is not a curve point"))?,
+            }]),
+        };
+        (is_valid.then_some(())).ok_or(CertificateError::InvalidSignature { shard, height })
     }
 
     /// Checks that `readiness` was signed by the collator that it names, and verifies its certificate.
     pub fn verify_readiness(&self, readiness: &Readiness) -> Result<(), CertificateError> {
         let Readiness {
-            shard,
-            collator,
-            height,
-            ..
+            shard, collator, ..
         } = *readiness;
         if !readiness.is_signed_in(&self.0.epoch) {
             return Err(CertificateError::InvalidReadiness { shard, collator });
         }
-        let Some(certificate) = &readiness.certificate else {
-            return Ok(());
-        };
-        self.verify_subjects(&[CertifiedSubject {
-            shard,
-            height,
-            message: self.encode_message(&readiness.get_owner_fault().hash()),
-            certificate,
-        }])
+        (readiness.certificate.iter()).try_for_each(|certificate| {
+            self.verify_certificate(&readiness.get_owner_fault(), certificate)
+        })
     }
 
     pub(crate) fn epoch(&self) -> &Epoch {
@@ -273,7 +223,6 @@ impl Committees {
                 .then_some(())
                 .ok_or("the signature count differs from the signer count"),
             (Certificate::Bls { .. }, VoteScheme::Bls) => Ok(()),
-            (Certificate::TickVotes { .. }, _) => Err("it is valid only within a master block"),
             _ => Err("the scheme differs from the epoch's vote_scheme"),
         }
     }

@@ -1,28 +1,32 @@
 //! A master block without the headers that its recipient has built itself.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_types::{ShardId, ShardSet};
 
-use crate::{Certificate, CertifiedHeader, MasterBlock, StoredBlocks};
+use crate::{Bitmap, CertifiedHeader, MasterBlock, SignerSet, StoredBlocks};
 
 /// The form in which a large proposal is sent directly to one validator.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct CompactBlock {
     partial_block: MasterBlock,
-    /// The shard, certificate and `certified_at_ms` of each omitted header.
-    omitted: Vec<(ShardId, Certificate, u64)>,
+    /// Each omitted header's index into the bundle's common blocks, its signers and its
+    /// `certified_at_ms`. Strictly ascending.
+    omitted: Vec<(u16, SignerSet, u64)>,
 }
 
 impl CompactBlock {
-    /// Omits the headers of `known_shards` that tick votes certify.
-    pub fn new(block: &MasterBlock, known_shards: ShardSet) -> Self {
+    /// Omits the headers at `known_indexes`.
+    pub fn new(block: &MasterBlock, known_indexes: &Bitmap) -> Self {
         let mut partial_block = block.clone();
-        let is_known = |entry: &mut CertifiedHeader| {
-            !entry.certificate.is_standalone() && known_shards.contains(entry.header.shard)
-        };
-        let omitted = (partial_block.headers.extract_if(.., is_known))
-            .map(|entry| (entry.header.shard, entry.certificate, entry.certified_at_ms))
-            .collect();
+        let (headers, mut omitted) = (std::mem::take(&mut partial_block.headers), Vec::new());
+        for (index, entry) in headers.into_iter().enumerate() {
+            match (block.tick_votes.common_blocks).binary_search(&entry.compute_key()) {
+                Ok(common_index) if known_indexes.contains(index) => {
+                    omitted.push((common_index as u16, entry.signers, entry.certified_at_ms));
+                }
+                _ => partial_block.headers.push(entry),
+            }
+        }
+        omitted.sort_by_key(|&(index, ..)| index);
         Self {
             partial_block,
             omitted,
@@ -31,14 +35,18 @@ impl CompactBlock {
 
     /// Fills in the headers from `stored`. The caller must check the result's hash.
     pub fn restore_block(self, stored: &StoredBlocks) -> Option<MasterBlock> {
-        if !self.omitted.is_sorted_by(|left, right| left.0 < right.0) {
+        let mut block = self.partial_block;
+        // Both orders together keep a header from being copied more than once.
+        if !self.omitted.is_sorted_by(|left, right| left.0 < right.0)
+            || !(block.tick_votes.common_blocks).is_sorted_by(|left, right| left < right)
+        {
             return None;
         }
-        let mut block = self.partial_block;
-        for (shard, certificate, certified_at_ms) in self.omitted {
+        for (index, signers, certified_at_ms) in self.omitted {
+            let key = block.tick_votes.common_blocks.get(usize::from(index))?;
             block.headers.push(CertifiedHeader {
-                header: stored.get_header(shard)?.clone(),
-                certificate,
+                header: stored.find_header(key)?.clone(),
+                signers,
                 certified_at_ms,
             });
         }

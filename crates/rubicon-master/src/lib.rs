@@ -2,14 +2,14 @@
 //! destinations are congested. This crate has no I/O, clock or async code.
 //!
 //! 1. Each verifier process signs one [`TickVote`] over its [`StoredBlocks`] with a [`VoteSigner`].
-//! 2. If a block is late to become final, verifiers also sign its header alone, and the shard's
-//!    owner turns a quorum of those votes into a [`Certificate`] with a [`VoteCollector`].
-//! 3. The master leader keeps verified tick votes, headers and certificates in a [`Mempool`], which
-//!    says when to propose a [`MasterBlock`] and what goes in it.
+//! 2. The leader and other collectors keep verified tick votes and the owners' headers in a [`Mempool`].
+//!    If a block is late to become final, they send its owner a [`SupportReport`].
+//! 3. The leader's mempool says when to propose a [`MasterBlock`] and what goes in it.
 //! 4. A validator accepts the proposal if [`MasterState::apply`] succeeds and [`Committees`] accepts
 //!    its signatures. A follower of final blocks needs only the former.
 //! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
 
+mod bitmap;
 mod block;
 mod bls;
 mod collector;
@@ -27,7 +27,10 @@ mod mempool;
 mod outages;
 mod owner_event;
 mod ownership;
+mod pending_shard;
+mod proposal_time;
 mod readiness;
+mod recent_headers;
 mod redraw;
 mod state;
 mod state_proof;
@@ -41,6 +44,7 @@ mod timing;
 mod upgrade;
 mod vote;
 
+pub use bitmap::{Bitmap, SignerSet};
 pub use block::{BlockSummary, FinalMasterBlock, FinalityProof, HeaderProof, MasterBlock};
 pub use collector::VoteCollector;
 pub use committees::{CertificateError, Committees};
@@ -55,9 +59,10 @@ pub use handover::{EpochEnd, Handover};
 pub use live_time::LiveClock;
 pub use mempool::Mempool;
 pub use outages::{MAX_ANCESTOR_TIMES, MAX_OUTAGES, Outages};
-pub use owner_event::OwnerEvent;
+pub use owner_event::{OwnerEvent, SupportReport};
 pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};
 pub use readiness::{OwnerFault, Readiness};
+pub use recent_headers::{RecentHeader, RecentHeaders};
 pub use redraw::{SeedShare, create_seed_share, extend_committee, redraw_committees};
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
@@ -65,7 +70,7 @@ pub use state_proof::StateProof;
 pub use stored_blocks::StoredBlocks;
 pub use sync_statement::{RunId, SyncStatement};
 pub use throttle::Throttle;
-pub use tick_vote::{BlockHashes, BundledVote, TickVote, TickVoteBundle};
+pub use tick_vote::{BlockKey, BlockSet, BundledVote, TickVote, TickVoteBundle};
 pub use timing::{TIMING, Timing};
 pub use upgrade::OldChainEnd;
-pub use vote::{Certificate, CertifiedHeader, SignerSet, Vote, VoteSigner, derive_validator_keys};
+pub use vote::{Certificate, CertifiedHeader, Vote, VoteSigner, derive_validator_keys};

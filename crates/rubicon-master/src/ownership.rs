@@ -1,20 +1,19 @@
 //! Who owns a shard. All times here are live time.
 //!
-//! The owner has one deadline. Each final block renews it, and when it expires the shard passes to
-//! another collator and the timeout backs off. A standby's [`Readiness`] can have three effects:
+//! The owner has one deadline, which each final block renews. The leader decides which blocks become
+//! final, so a missed deadline proves nothing about the owner. The shard passes to another collator
+//! only if a standby's [`Readiness`] has a quorum's failover votes too, and the timeout then backs off.
+//! A statement can have three effects:
 //!
-//! - **Failback.** The preferred owner takes the shard back after a delay.
+//! - **Failback.** The preferred owner takes the shard back after a delay. This needs no votes.
 //! - **Stale owner.** The standby has inbound data that the owner has not read. Only blocks that
 //!   read it renew the deadline.
-//! - **Silent owner.** The standby gets no answer from the owner. The deadline comes a tick sooner,
+//! - **Failed owner.** The owner does not answer, or makes no block. The deadline comes a tick sooner,
 //!   so an owner that is alive and on time keeps the shard. After a stall, it has already passed.
 //!
-//! The leader decides which blocks become final, so a late block proves nothing about its owner. The
-//! last two effects therefore need a quorum's failover votes, and without
-//! either the owner has at least [`UNCERTIFIED_TIMEOUT_MS`].
-//!
-//! While over a third of the shards are late, the verifiers are the likely cause, and the deadline of
-//! an owner that is not silent waits for up to [`OVERLOAD_TIMEOUT_MS`].
+//! Verifiers vote against an owner that answers only once it is *overdue*, after at least
+//! [`IDLE_TIMEOUT_MS`]. While over a third of the shards are late, the verifiers are the likely cause,
+//! and that time extends up to [`OVERLOAD_TIMEOUT_MS`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::TICK_MS;
@@ -35,9 +34,11 @@ const TIMEOUTS_MS: [u64; 3] = [
 /// The age of a shard's last final block up to which its deadline waits while many shards are late.
 pub const OVERLOAD_TIMEOUT_MS: u64 = MAX_AGE_MS;
 
-/// The least timeout of an owner against which the verifiers have not voted. It outlasts the
-/// inclusion duty, so a leader that omits the owner's blocks is replaced first.
-pub(crate) const UNCERTIFIED_TIMEOUT_MS: u64 = 5 * TICK_MS + FINALITY_JITTER_MS;
+/// The least timeout of an owner that answers probes, or that has just replaced another.
+pub(crate) const IDLE_TIMEOUT_MS: u64 = 5 * TICK_MS + FINALITY_JITTER_MS;
+
+/// An owner is overdue this long before its timeout, so that the failover votes are there by then.
+const OVERDUE_LEAD_MS: u64 = TICK_MS / 2;
 
 /// The timeout before a shard's first block, while its processes load the genesis state.
 const FIRST_BLOCK_TIMEOUT_MS: u64 = 8 * TICK_MS;
@@ -96,8 +97,8 @@ impl Default for Failover {
 }
 
 impl Failover {
-    /// The live time at which the owner loses the shard unless it makes progress. It may have
-    /// longer unless the verifiers vote against it.
+    /// The live time from which the owner loses the shard, if it makes no progress and the verifiers
+    /// vote against it.
     pub fn deadline_ms(&self) -> u64 {
         self.deadline_ms
     }
@@ -115,8 +116,8 @@ pub enum ReadinessEffect {
     Failback,
     /// Blocks that lack the signer's inbound data stop renewing the deadline.
     StaleOwner,
-    /// The deadline comes a tick sooner.
-    SilentOwner,
+    /// The signer takes the shard unless a block becomes final by the deadline.
+    FailedOwner,
 }
 
 impl ReadinessEffect {
@@ -176,33 +177,40 @@ impl ShardEntry {
         context.clock.get_age_ms(self.finalized_at) >= 2 * TICK_MS - FINALITY_JITTER_MS
     }
 
-    /// The live time at which the owner is replaced, unless a block or a statement comes first.
-    pub(crate) fn compute_expiry_ms(&self, context: &OwnershipContext) -> u64 {
-        let (failover, clock) = (&self.failover, context.clock);
-        if failover.claim.is_some() {
-            return failover.deadline_ms;
-        }
+    /// The timeout of an owner that answers probes.
+    fn compute_idle_deadline_ms(&self, clock: &LiveClock) -> u64 {
         let progress_ms = (clock.now_ms()).saturating_sub(clock.get_age_ms(self.finalized_at));
-        let start_ms = progress_ms.max(failover.term_started_ms);
-        failover.deadline_ms.max(start_ms + UNCERTIFIED_TIMEOUT_MS)
+        let start_ms = progress_ms.max(self.failover.term_started_ms);
+        (self.failover.deadline_ms).max(start_ms + IDLE_TIMEOUT_MS)
     }
 
-    /// The deadline after a statement with [`ReadinessEffect::SilentOwner`]. Here a stall of the master
-    /// chain counts in full, because the verifiers have probed the owner themselves.
-    pub(crate) fn compute_silence_deadline_ms(&self, context: &OwnershipContext) -> u64 {
+    /// See [`MasterState::is_owner_overdue`](crate::MasterState::is_owner_overdue).
+    pub(crate) fn is_overdue(&self, clock: &LiveClock) -> bool {
+        clock.now_ms() + OVERDUE_LEAD_MS >= self.compute_idle_deadline_ms(clock)
+    }
+
+    /// The deadline after a statement with [`ReadinessEffect::FailedOwner`]. Unless the owner is new, a
+    /// stall of the master chain counts in full, because the verifiers have observed the owner themselves.
+    fn compute_failure_deadline_ms(&self, context: &OwnershipContext) -> u64 {
+        if self.header.height == 0 || self.failover.backoff_level > 0 {
+            return self.compute_idle_deadline_ms(context.clock);
+        }
         let age_ms = context.time_ms.saturating_sub(self.header.chain_time_ms);
         (self.failover.deadline_ms.saturating_sub(TICK_MS))
             .min(context.clock.now_ms() + TIMEOUTS_MS[0].saturating_sub(age_ms))
     }
 
-    /// See [`MasterState::find_timeout_time_ms`](crate::MasterState::find_timeout_time_ms).
-    pub(crate) fn find_timeout_time_ms(&self, context: &OwnershipContext) -> Option<u64> {
-        (self.failover.claim.is_none() && context.clock.now_ms() >= self.compute_expiry_ms(context))
-            .then_some(
-                self.header
-                    .chain_time_ms
-                    .saturating_add(UNCERTIFIED_TIMEOUT_MS),
-            )
+    /// The live time at which the owner is replaced unless a block comes first, after any statement
+    /// with `effect`. `None` without a claim against it.
+    pub(crate) fn find_replacement_time_ms(
+        &self,
+        context: &OwnershipContext,
+        effect: Option<ReadinessEffect>,
+    ) -> Option<u64> {
+        match effect {
+            Some(ReadinessEffect::FailedOwner) => Some(self.compute_failure_deadline_ms(context)),
+            _ => (self.failover.claim.is_some()).then_some(self.failover.deadline_ms),
+        }
     }
 
     /// What `readiness` would do.
@@ -231,33 +239,29 @@ impl ShardEntry {
         } = *context;
         let is_stale = |master_height| clock.is_older_than(master_height, STALE_MASTER_REF_MS);
         let is_caught_up = self.header.height.saturating_sub(height) <= MAX_READINESS_LAG_BLOCKS;
-        let silence = (self.failover.claim.is_none()
-            && height == self.header.height
-            && height > 0
-            && self.failover.backoff_level == 0)
-            .then_some(ReadinessEffect::SilentOwner);
-        if collator == self.owner
-            || !collators.contains(&collator)
-            || !is_caught_up
-            || is_stale(complete_master_height)
-        {
+        let failure = (self.failover.claim.is_none() && height == self.header.height)
+            .then_some(ReadinessEffect::FailedOwner);
+        if collator == self.owner || !collators.contains(&collator) || !is_caught_up {
             None
+        } else if is_stale(complete_master_height) {
+            // Such a standby can still run externals, which is better than no block.
+            failure.filter(|_| self.is_overdue(clock))
         } else if self.is_late(context) {
-            silence
+            failure
         } else if collator == collators[0]
             && clock.now_ms() >= self.failover.compute_failback_time_ms()
         {
             Some(ReadinessEffect::Failback)
-        } else if self.failover.claim.is_some() || self.header.height == 0 {
+        } else if self.failover.claim.is_some() {
             None
-        } else if is_stale(self.header.master_ref) {
+        } else if self.header.height > 0 && is_stale(self.header.master_ref) {
             Some(ReadinessEffect::StaleOwner)
         } else {
-            silence
+            failure
         }
     }
 
-    /// Applies `readiness` if it has an effect, and then the deadline if it has expired.
+    /// Applies `readiness` if it has an effect, and then a claim whose deadline has passed.
     pub(crate) fn update_owner(
         &mut self,
         context: &OwnershipContext,
@@ -267,24 +271,18 @@ impl ShardEntry {
         if let Some(readiness) = readiness {
             self.apply_readiness(context, readiness);
         }
-        let is_expired = now_ms >= self.compute_expiry_ms(context);
+        let is_expired = now_ms >= self.failover.deadline_ms;
+        let Some(claim) = self.failover.claim.take_if(|_| is_expired) else {
+            return;
+        };
         // Two standbys must not pass the shard to each other for ever, so the rotation decides between them.
-        let can_choose_successor =
-            |claim: &Claim| [self.owner, claim.collator].contains(&collators[0]);
-        if let Some(claim) = self
-            .failover
-            .claim
-            .take_if(|_| is_expired)
-            .filter(can_choose_successor)
-        {
-            self.replace_failed_owner(collators, claim.collator, now_ms);
-        } else if is_expired {
-            let index = collators
-                .iter()
-                .position(|&collator| collator == self.owner);
-            let next_index = index.map_or(0, |index| (index + 1) % collators.len());
-            self.replace_failed_owner(collators, collators[next_index], now_ms);
-        }
+        let successor = if [self.owner, claim.collator].contains(&collators[0]) {
+            claim.collator
+        } else {
+            let index = (collators.iter()).position(|&collator| collator == self.owner);
+            collators[index.map_or(0, |index| (index + 1) % collators.len())]
+        };
+        self.replace_failed_owner(collators, successor, now_ms);
     }
 
     /// Converts the collator indexes to those of the next epoch. `renumber` returns `None` for a
@@ -326,9 +324,9 @@ impl ShardEntry {
             Some(ReadinessEffect::StaleOwner) => {
                 self.failover.claim = Some(create_claim(complete_master_height))
             }
-            Some(ReadinessEffect::SilentOwner) => {
+            Some(ReadinessEffect::FailedOwner) => {
                 self.failover.claim = Some(create_claim(0));
-                self.failover.deadline_ms = self.compute_silence_deadline_ms(context);
+                self.failover.deadline_ms = self.compute_failure_deadline_ms(context);
             }
             None => {}
         }
@@ -351,7 +349,6 @@ impl ShardEntry {
     }
 
     fn start_term(&mut self, owner: u16, now_ms: u64) {
-        // A shard's only collator keeps its term, and with it its clients' streams.
         self.term += u64::from(owner != self.owner);
         self.owner = owner;
         let timeout_ms = match self.header.height {

@@ -20,7 +20,7 @@ pub struct OwnerFault {
 }
 
 impl OwnerFault {
-    /// A vote signs this in place of a header's hash.
+    /// What a vote signs.
     pub fn hash(&self) -> Hash {
         Hash::of_value("rubicon/owner-fault", self)
     }

@@ -245,10 +245,10 @@ impl MasterState {
         )
     }
 
-    /// If the owner of `shard` times out by `next_state` without any standby's claim: the earliest
-    /// chain time at which that can happen if no leader misdates a block.
-    pub fn find_timeout_time_ms(&self, shard: ShardId, next_state: &Self) -> Option<u64> {
-        self.shards[shard.index()].find_timeout_time_ms(&next_state.get_ownership_context(shard))
+    /// Whether `shard` has had no final block for so long that the verifiers may vote against an owner
+    /// that answers their probes.
+    pub fn is_owner_overdue(&self, shard: ShardId) -> bool {
+        self.shards[shard.index()].is_overdue(&self.clock)
     }
 
     pub(crate) fn get_ownership_context(&self, shard: ShardId) -> OwnershipContext<'_> {

@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 
 use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS};
 
-use crate::{BlockHashes, MasterState, TIMING};
+use crate::{BlockKey, MasterState, RecentHeaders, TIMING};
 
-/// The newest block that a process has verified and stored in each shard.
+/// The unfinalized blocks that a process has verified and stored.
 #[derive(Debug, Default)]
 pub struct StoredBlocks {
-    blocks: BTreeMap<ShardId, (Header, Hash)>,
+    /// Each with the chain time at which it was stored.
+    blocks: BTreeMap<ShardId, RecentHeaders<u64>>,
+    /// The tick of each shard's last stored block, final or not.
+    last_ticks_ms: BTreeMap<ShardId, u64>,
     pending_vote: Option<PendingVote>,
     /// The number of votes since every running shard was last stored.
     partial_vote_count: u64,
@@ -24,18 +27,22 @@ struct PendingVote {
 }
 
 impl StoredBlocks {
-    /// Replaces the block of the header's shard. `hash` is the header's.
-    pub fn insert_block(&mut self, header: Header, hash: Hash, now_ms: MonotonicMs) {
-        let tick_ms = header.chain_time_ms;
-        let previous = self.blocks.insert(header.shard, (header, hash));
-        if previous.is_some_and(|(_, previous_hash)| previous_hash == hash) {
+    /// Adds a block that was stored at the chain time `stored_at_ms`. `hash` is the header's.
+    pub fn insert_block(
+        &mut self,
+        header: Header,
+        hash: Hash,
+        stored_at_ms: u64,
+        now_ms: MonotonicMs,
+    ) {
+        let (shard, tick_ms) = (header.shard, header.chain_time_ms);
+        if !(self.blocks.entry(shard).or_default()).insert(header, hash, stored_at_ms) {
             return;
         }
+        self.last_ticks_ms.insert(shard, tick_ms);
         let count_shards = |from_ms| {
-            let blocks = self.blocks.values();
-            blocks
-                .filter(|(header, _)| header.chain_time_ms >= from_ms)
-                .count()
+            let ticks_ms = self.last_ticks_ms.values();
+            ticks_ms.filter(|&&last_ms| last_ms >= from_ms).count()
         };
         // A shard that missed the previous tick is not awaited.
         let running_count = count_shards(tick_ms.saturating_sub(TICK_MS));
@@ -69,21 +76,26 @@ impl StoredBlocks {
         (self.pending_vote.as_ref()).is_some_and(|vote| vote.has_most_shards)
     }
 
-    /// Returns the list of a vote that is sent now: the blocks above the heights of `final_state`.
-    pub fn take_vote(&mut self, final_state: &MasterState) -> BlockHashes {
+    /// Returns the blocks of a vote that is sent now, each with the time at which it was stored. Those
+    /// that `final_state` has decided are dropped.
+    pub fn take_vote(&mut self, final_state: &MasterState) -> BTreeMap<BlockKey, u64> {
         let is_partial = self
             .pending_vote
             .take()
             .is_some_and(|vote| !vote.is_complete);
         self.partial_vote_count += u64::from(is_partial);
-        (self.blocks.values())
-            .filter(|(header, _)| !final_state.has_final_height(header.shard, header.height))
-            .map(|(header, hash)| (header.shard, *hash))
-            .collect()
+        let mut blocks = BTreeMap::new();
+        for (&shard, headers) in &mut self.blocks {
+            if let Some(entry) = final_state.shards.get(shard.index()) {
+                headers.remove_decided(entry);
+                blocks.extend((headers.iter()).map(|recent| ((shard, recent.hash), recent.value)));
+            }
+        }
+        blocks
     }
 
-    /// The newest stored header of `shard`.
-    pub fn get_header(&self, shard: ShardId) -> Option<&Header> {
-        self.blocks.get(&shard).map(|(header, _)| header)
+    /// The stored header of `block`.
+    pub fn find_header(&self, (shard, hash): &BlockKey) -> Option<&Header> {
+        Some(&self.blocks.get(shard)?.find(hash)?.header)
     }
 }

@@ -5,7 +5,7 @@
 
 use rubicon_types::TICK_MS;
 
-use crate::{live_time::MAX_LIVE_GAP_MS, ownership::UNCERTIFIED_TIMEOUT_MS};
+use crate::{live_time::MAX_LIVE_GAP_MS, ownership::IDLE_TIMEOUT_MS};
 
 /// The timeouts at the block interval. They are validated during compilation.
 pub const TIMING: Timing = match Timing::new(TICK_MS).validate() {
@@ -26,9 +26,9 @@ pub struct Timing {
     pub vote_straggler_timeout_ms: u64,
     /// No stored block waits longer for its tick vote.
     pub max_vote_delay_ms: u64,
-    /// How long after its tick a block is acknowledged. Most are final by then and need no signature of
-    /// their own, and the owner of any other still has a certificate before the next tick.
-    pub acknowledgement_delay_ms: u64,
+    /// How long after its tick collectors report a block's support. Most are final by then, and the
+    /// owner of any other can still seal its child at the next tick.
+    pub support_report_delay_ms: u64,
 
     // When a leader proposes.
     /// How long after a tick the leader proposes if it has too few shards to tell who is late.
@@ -62,10 +62,6 @@ pub struct Timing {
     pub max_time_lead_ms: u64,
     /// A voter refuses a proposal whose time is further behind its clock.
     pub max_time_lag_ms: u64,
-    /// How long a voter holds a certificate before it refuses proposals that omit its shard.
-    pub inclusion_timeout_ms: u64,
-    /// The same for a proposal that also replaces the shard's owner. It covers forwarding to the leader.
-    pub failover_inclusion_timeout_ms: u64,
     /// How long a missing block may still be in transit from the leader, and the delay after a failed
     /// fetch.
     pub fetch_delay_ms: u64,
@@ -110,7 +106,7 @@ impl Timing {
             tick_ms,
             vote_straggler_timeout_ms: 25,
             max_vote_delay_ms: tick_ms / 4,
-            acknowledgement_delay_ms: tick_ms * 2 / 3,
+            support_report_delay_ms: tick_ms * 2 / 3,
             proposal_deadline_ms: tick_ms / 4,
             max_proposal_deadline_ms: tick_ms + 50,
             max_block_gap_ms: tick_ms + tick_ms / 4,
@@ -124,8 +120,6 @@ impl Timing {
             epoch_end_timeout_ms: 8 * tick_ms,
             max_time_lead_ms: 1_000,
             max_time_lag_ms: 2_000,
-            inclusion_timeout_ms: tick_ms,
-            failover_inclusion_timeout_ms: 100,
             fetch_delay_ms: 30,
             fetch_retry_ms: 330,
             proposal_margin_ms: 250,
@@ -147,8 +141,8 @@ impl Timing {
     /// Returns the first relation that does not hold.
     const fn validate(self) -> Result<Self, &'static str> {
         let leader_change_ms = self.max_block_gap_ms + self.proposal_margin_ms;
-        Err(if self.max_vote_delay_ms >= self.acknowledgement_delay_ms {
-            "max_vote_delay_ms must be below acknowledgement_delay_ms"
+        Err(if self.max_vote_delay_ms >= self.support_report_delay_ms {
+            "max_vote_delay_ms must be below support_report_delay_ms"
         } else if self.max_block_gap_ms < self.tick_ms + self.proposal_deadline_ms {
             "max_block_gap_ms must cover tick_ms and proposal_deadline_ms"
         } else if self.max_block_gap_ms > MAX_LIVE_GAP_MS {
@@ -165,10 +159,8 @@ impl Timing {
             "proposal_margin_ms must exceed parent_finality_timeout_ms"
         } else if self.stall_timeout_ms <= leader_change_ms {
             "stall_timeout_ms must outlast a leader change"
-        } else if self.acknowledgement_delay_ms + self.inclusion_timeout_ms + leader_change_ms
-            >= UNCERTIFIED_TIMEOUT_MS
-        {
-            "a leader that omits a shard must be replaced before that shard's owner"
+        } else if self.tick_ms + leader_change_ms >= IDLE_TIMEOUT_MS {
+            "a failed leader must be replaced before the owners are overdue"
         } else {
             return Ok(self);
         })

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rubicon_types::{BaseConfig, Hash, Header, JoinedProcesses, Revisions, ShardAssignment};
 
 use crate::{
-    Certificate, CertifiedHeader, Failover, FinalMasterBlock, FinalityProof, Handover, LiveClock,
+    CertifiedHeader, Failover, FinalMasterBlock, FinalityProof, Handover, LiveClock,
     MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Outages, ShardEntry, SignerSet,
     TransitionError,
 };
@@ -99,10 +99,7 @@ impl OldChainEnd {
 fn list_without_votes(header: &Header) -> CertifiedHeader {
     CertifiedHeader {
         header: header.clone(),
-        certificate: Certificate::Ed25519 {
-            signers: SignerSet::default(),
-            signatures: Vec::new(),
-        },
+        signers: SignerSet::default(),
         certified_at_ms: header.chain_time_ms,
     }
 }

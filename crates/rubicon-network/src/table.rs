@@ -64,8 +64,8 @@ declare_channels! {
     Resolver: Validators, Control, Direct, SameEpoch, 128 * KIB, 100, 3, 20;
     /// Probes, recovery queries and requests for master proposals.
     ValidatorRequest: Validators, Control, Direct, AnyEpoch, KIB, 50, 2, 20;
-    /// Shard certificates and readiness statements, to validators.
-    Submission: Replicas, Control, Relayed, SameEpoch, MIB, 100, 10, 50;
+    /// Readiness statements, to the leader.
+    Submission: Collators, Control, Direct, SameEpoch, MIB, 100, 10, 50;
     /// Each new final master block, from a provider to its subscribers.
     FinalBlock: Validators, Control, Direct, SameEpoch, 8 * MIB, 2_000, 4, 50;
     /// Subscriptions to final master blocks, and requests for them.
@@ -74,8 +74,8 @@ declare_channels! {
     Leader: Validators, Control, Relayed, SameEpoch, 8 * MIB, 100, 4, 50;
     /// Tick votes from verifiers, and headers from owners, to the leader.
     Tick: Replicas, Control, Direct, SameEpoch, 64 * KIB, 50, 20, 30;
-    /// A verifier's vote for one late block, to its owner.
-    Acknowledgement: Verifiers, Control, Direct, SameEpoch, KIB, 50, 2, 30;
+    /// A collector's report of the votes for one late block, to its owner.
+    Support: Validators, Control, Direct, SameEpoch, KIB, 50, 2, 30;
     /// The evidence of a fork.
     Fork: All, Control, Relayed, AnyEpoch, 8 * MIB, 5_000, 10, 10;
     /// A starting validator's request for the newest final block of a witness.

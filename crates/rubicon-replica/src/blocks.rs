@@ -35,7 +35,7 @@ pub(crate) fn create_finality(
         master_height,
         certified_at_ms: certified.certified_at_ms,
         finalized_at_ms,
-        signer_count: certified.certificate.signers().iter().count() as u32,
+        signer_count: certified.signers.iter().count() as u32,
     }
 }
 

@@ -454,9 +454,9 @@ impl<A: Application> Driver<A> {
                         .send(recipient, Channel::Proposal, message.clone());
                 }
             }
-            Action::SendVote(owner, header) => {
+            Action::SendVote(_, header) => {
                 if let VotePath::Verifier(voter) = &self.vote_path {
-                    voter.report_stored_block(&header, owner);
+                    voter.report_stored_block(&header);
                     process.capacity.record_vote();
                 }
             }

@@ -1,5 +1,5 @@
-//! When a verifier votes to replace the owner. It relies on its own link to the owner, because a
-//! faulty leader can delay any block, and a faulty standby can report anything.
+//! When a verifier votes to replace the owner. It relies on its own link to the owner and on the
+//! blocks that it has stored, because a faulty leader can delay any block, and a faulty standby can report anything.
 
 use std::collections::{BTreeSet, VecDeque};
 
@@ -22,13 +22,27 @@ const MAX_FRESH_BLOCKS: usize = 2 * MAX_UNFINALIZED_BLOCKS;
 const MAX_ROUND_TRIP_MS: u64 = 500;
 /// The time between measurements of the round trip to an owner that proposes blocks.
 const MEASUREMENT_INTERVAL_MS: u64 = 16 * TICK_MS;
+/// How much longer an overdue owner has while this verifier holds one of its blocks. Leaders may have
+/// omitted that block, so further ones get their turn. The wait must end, because the owner may have
+/// given each verifier a different block, or withheld the header.
+const STORED_BLOCK_ALLOWANCE_MS: u64 = TICK_MS + TICK_MS / 2;
+/// The least time of such an owner on the local clock, because leaders can advance the live time.
+const MIN_STORED_BLOCK_TIMEOUT_MS: u64 = 6 * TICK_MS + TICK_MS / 2;
 
 #[derive(Default)]
 pub(crate) struct FailoverVoter {
     /// The subject of `requesters` and of the prober's silence.
     fault: Option<OwnerFault>,
-    /// The standbys that wait for a vote. Silence counts only while there are any.
+    /// The standbys that wait for a vote.
     requesters: BTreeSet<NodeId>,
+    /// Whether the owner has not answered since the last request. Silence counts only then.
+    is_probing: bool,
+    /// The (term, height) of the last block for which this verifier has voted.
+    stored_block: Option<(u64, u64)>,
+    /// The subject of a vote now, and since when it has been that.
+    current_fault: Option<(OwnerFault, MonotonicMs)>,
+    /// The live time at which the owner was first seen to be overdue.
+    overdue_since_ms: Option<u64>,
     prober: Prober,
     /// The round trip of the last reply if that was too late to prevent a vote, and otherwise 0.
     timeout_extension_ms: u64,
@@ -45,8 +59,15 @@ impl FailoverVoter {
         }
         if self.fault.replace(fault) != Some(fault) {
             self.end_silence();
+            self.requesters.clear();
         }
         self.requesters.insert(standby);
+        self.is_probing = true;
+    }
+
+    /// This verifier has voted for the block of `proposal`.
+    pub fn record_stored_block(&mut self, proposal: &Proposal) {
+        self.stored_block = Some((proposal.term, proposal.height));
     }
 
     /// The owner has answered a probe.
@@ -66,8 +87,7 @@ impl FailoverVoter {
     }
 
     fn end_silence(&mut self) {
-        self.prober.silence_ms = 0;
-        self.requesters.clear();
+        (self.prober.silence_ms, self.is_probing) = (0, false);
     }
 
     pub fn handle_proposal<B>(&mut self, context: &mut Context<B>, proposal: &Proposal) {
@@ -93,8 +113,10 @@ impl FailoverVoter {
     /// Takes every step that is due. It votes at most once per probe interval and standby.
     pub fn advance<B>(&mut self, context: &mut Context<B>) {
         let fault = get_current_fault(context);
+        let is_idle = self.check_idleness(context, fault);
         if self.requesters.is_empty()
             || self.fault != Some(fault)
+            || !(self.is_probing || is_idle)
             || !context.poll_deadline(self.prober.probe_at_ms)
         {
             return;
@@ -103,7 +125,8 @@ impl FailoverVoter {
             Some(_) => self.timeout_extension_ms,
             None => MAX_ROUND_TRIP_MS,
         };
-        if self.prober.silence_ms >= SILENCE_TIMEOUT_MS + extension_ms
+        if is_idle
+            || self.prober.silence_ms >= SILENCE_TIMEOUT_MS + extension_ms
             || self.is_owner_stale(context)
         {
             for standby in std::mem::take(&mut self.requesters) {
@@ -111,6 +134,25 @@ impl FailoverVoter {
             }
         }
         self.prober.send_probe(context, PROBE_RETRY_INTERVAL_MS);
+    }
+
+    /// Whether the owner is overdue, and has no stored block that explains that.
+    fn check_idleness<B>(&mut self, context: &mut Context<B>, fault: OwnerFault) -> bool {
+        let is_new = (self.current_fault.take_if(|(subject, _)| *subject != fault)).is_some();
+        let (_, current_since_ms) =
+            *(self.current_fault).get_or_insert((fault, context.now.monotonic_ms));
+        let is_overdue = context.master.is_owner_overdue(fault.shard);
+        self.overdue_since_ms.take_if(|_| is_new || !is_overdue);
+        if !is_overdue {
+            return false;
+        }
+        let live_ms = context.master.clock.now_ms();
+        let overdue_ms = live_ms.saturating_sub(*self.overdue_since_ms.get_or_insert(live_ms));
+        let has_block = (self.stored_block)
+            .is_some_and(|(term, height)| term == fault.term && height > fault.height);
+        !has_block
+            || (overdue_ms >= STORED_BLOCK_ALLOWANCE_MS
+                && context.poll_deadline(current_since_ms + MIN_STORED_BLOCK_TIMEOUT_MS))
     }
 
     /// Whether the final block has a stale `master_ref`, and not because it was slow to become final.

@@ -84,9 +84,9 @@ pub struct MachineStatus {
     pub is_behind: bool,
     /// The ownership term, while this process owns the shard.
     pub owner_term: Option<u64>,
-    /// The chain time of the owner's last block that has a certificate.
+    /// The chain time of the owner's last block that is final or has a reported quorum.
     pub certified_tick_ms: u64,
-    /// When the owner and a quorum had stored that block, less its wait for `master_ref`. Nothing proves it.
+    /// When the owner and a quorum had stored that block, less its waits for the master chain. Nothing proves it.
     pub certified_stored_at_ms: u64,
     /// The height of the last block that this verifier voted for since it started.
     pub voted_height: u64,
@@ -154,7 +154,7 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Event::FailoverCertified(fault, certificate) => {
                 if let Role::Standby(standby) = &mut self.role {
-                    standby.handle_certificate(fault, certificate);
+                    standby.handle_certificate(&self.context, fault, certificate);
                 }
             }
             Event::BatchReceived(batch) => self.handle_batch(batch),
@@ -444,11 +444,12 @@ impl<B: BatchSummary> ShardMachine<B> {
             builder.request_build(context, candidates);
         }
         match role {
-            Role::Verifier(_) if is_verifying => {
+            Role::Verifier(voter) if is_verifying => {
                 for candidate in candidates.iter_mut() {
                     verifier::request_signature_check(context, builder, candidate);
                     if verifier::request_vote(context, candidate) {
                         self.voted_height = candidate.proposal.height;
+                        voter.record_stored_block(&candidate.proposal);
                     }
                 }
             }

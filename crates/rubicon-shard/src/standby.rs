@@ -18,9 +18,13 @@ const PROBE_INTERVAL_MS: u64 = 100;
 const SILENCE_ROUND_TRIPS: u64 = 3;
 /// After this many round trips of silence the verifiers are asked, so that their probes overlap these.
 const VOTE_REQUEST_ROUND_TRIPS: u64 = 2;
+/// A new standby does not count an owner that answers as overdue for this long. After an outage of both,
+/// that owner has just started too.
+const START_TIMEOUT_MS: u64 = 4 * TICK_MS;
 
 #[derive(Default)]
 pub(crate) struct Standby {
+    started_at_ms: Option<MonotonicMs>,
     attested_tick_ms: u64,
     prober: Prober,
     round_trip_ms: u64,
@@ -28,7 +32,10 @@ pub(crate) struct Standby {
     is_owner_silent: bool,
     /// When a report of silence may be sent again, since it goes to one leader only.
     report_at_ms: MonotonicMs,
-    certified_fault: Option<(OwnerFault, Certificate)>,
+    /// The last certificate, with its epoch and subject.
+    certified_fault: Option<((u32, OwnerFault), Certificate)>,
+    /// When the verifiers may be asked again about an overdue owner.
+    request_at_ms: MonotonicMs,
     has_new_certificate: bool,
 }
 
@@ -42,7 +49,8 @@ impl Standby {
         {
             return;
         }
-        let tick_ms = context.now.tick_ms();
+        let (tick_ms, now_ms) = (context.now.tick_ms(), context.now.monotonic_ms);
+        let started_at_ms = *self.started_at_ms.get_or_insert(now_ms);
         context.poll_chain_time(tick_ms + TICK_MS + ATTESTATION_OFFSET_MS);
         let is_attestation_due = self.attested_tick_ms != tick_ms
             && context.poll_chain_time(tick_ms + ATTESTATION_OFFSET_MS);
@@ -54,10 +62,12 @@ impl Standby {
         let Some(effect) = find_effect(context, height) else {
             return;
         };
+        let is_overdue = context.master.is_owner_overdue(context.config.shard)
+            && context.poll_deadline(started_at_ms + START_TIMEOUT_MS);
         let (is_request_due, is_statement_due) = match effect {
-            ReadinessEffect::SilentOwner => (
-                is_reply_overdue,
-                self.is_owner_silent && context.now.monotonic_ms >= self.report_at_ms,
+            ReadinessEffect::FailedOwner => (
+                is_reply_overdue || (is_overdue && now_ms >= self.request_at_ms),
+                (self.is_owner_silent || is_overdue) && now_ms >= self.report_at_ms,
             ),
             _ => (
                 is_attestation_due,
@@ -65,14 +75,16 @@ impl Standby {
             ),
         };
         let fault = context.create_owner_fault(height);
+        let expected = (context.master.config.epoch, fault);
         let certificate = (self.certified_fault.as_ref())
-            .and_then(|(subject, certificate)| (*subject == fault).then_some(certificate));
+            .and_then(|(subject, certificate)| (*subject == expected).then_some(certificate));
         if certificate.is_none() && effect.needs_certificate() {
             if is_request_due {
+                self.request_at_ms = now_ms + TICK_MS;
                 context.push_action(Action::RequestFailoverVotes(fault));
             }
         } else if is_statement_due {
-            self.report_at_ms = context.now.monotonic_ms + TICK_MS;
+            self.report_at_ms = now_ms + TICK_MS;
             let (shard, term) = (fault.shard.0, fault.term);
             tracing::info!(shard, term, ?effect, "asked for the shard");
             context.push_action(Action::SubmitReadiness {
@@ -111,18 +123,23 @@ impl Standby {
         self.round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
     }
 
-    pub fn handle_certificate(&mut self, fault: OwnerFault, certificate: Certificate) {
-        (self.certified_fault, self.has_new_certificate) = (Some((fault, certificate)), true);
+    pub fn handle_certificate<B>(
+        &mut self,
+        context: &Context<B>,
+        fault: OwnerFault,
+        certificate: Certificate,
+    ) {
+        self.certified_fault = Some(((context.master.config.epoch, fault), certificate));
+        (self.has_new_certificate, self.report_at_ms) = (true, MonotonicMs::ZERO);
     }
 
     fn end_silence(&mut self) {
         (self.prober.silence_ms, self.is_owner_silent) = (0, false);
-        self.report_at_ms = MonotonicMs::ZERO;
     }
 }
 
 /// The effect that this collator's statement would have: it is the preferred owner, has inbound data
-/// that the owner lacks, or may report the owner silent.
+/// that the owner lacks, or may report that the owner has failed.
 fn find_effect<B>(context: &Context<B>, height: u64) -> Option<ReadinessEffect> {
     let config = &context.config;
     context.master.evaluate_readiness(

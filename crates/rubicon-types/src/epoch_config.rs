@@ -25,7 +25,7 @@ pub fn is_old_version(protocol_version: u32) -> bool {
     get_rules_version(protocol_version) < PROTOCOL_VERSION
 }
 
-/// The signature scheme of shard votes and certificates.
+/// The signature scheme of failover votes.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
@@ -88,7 +88,7 @@ pub struct EpochConfig {
     pub execution_rounds: u32,
     /// The limits on a shard block, until a [`Revision`](crate::Revision) replaces them.
     pub limits: Limits,
-    /// The scheme of shard certificates.
+    /// The scheme of failover votes.
     pub vote_scheme: VoteScheme,
     /// The validator set. All of them run master consensus.
     pub validators: Vec<ValidatorKeys>,

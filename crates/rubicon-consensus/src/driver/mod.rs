@@ -348,13 +348,13 @@ impl Driver {
         self.replicas.signer = Some(signer);
     }
 
-    /// Acknowledgements are read only while the owners keep up with the events that they cause.
+    /// Support reports are read only while the owners keep up with the events that they cause.
     fn subscribe_owner(&mut self, sender: mpsc::Sender<OwnerEvent>) {
         self.replicas.owner_events = Some(sender.clone());
-        let messages = create_stream(self.chain.node.network.register(Channel::Acknowledgement));
+        let messages = create_stream(self.chain.node.network.register(Channel::Support));
         let messages =
             messages.then(move |message| sender.clone().reserve_owned().map(|_| message));
-        self.add_messages(Channel::Acknowledgement, messages);
+        self.add_messages(Channel::Support, messages);
     }
 
     fn start_action(&mut self, action: Action) {

@@ -4,11 +4,11 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use rubicon_master::{
-    CertifiedHeader, FinalMasterBlock, ForkEvidence, MasterBlock, Proposal, ProvenBlock,
-    QuorumCertificate, Readiness, SyncStatement, VoteCollector, VoteSigner, VoteSubject,
+    FinalMasterBlock, ForkEvidence, MasterBlock, Proposal, ProvenBlock, QuorumCertificate,
+    Readiness, SyncStatement, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, ShardId, SignedConfigChange};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, SignedConfigChange};
 
 use super::rejoin::{Recovery, RecoveryQuery};
 use crate::message::{Checkpoint, Update};
@@ -56,21 +56,11 @@ pub(crate) enum Event {
 
     /// This verifier process votes for shard blocks from now on.
     VoterStarted(Box<VoteSigner>),
-    /// This verifier has re-executed and stored a block of the given owner.
-    BlockStored(Box<Header>, NodeId),
-    /// Each encoded acknowledgement with its recipient.
-    AcknowledgementsSigned(Vec<(NodeId, Bytes)>),
+    /// This verifier has re-executed and stored a block.
+    BlockStored(Box<Header>),
 
     /// This collator has stored a block that it built.
     HeaderSubmitted(Box<Header>),
-    /// A job returns the `collector` of a submitted block, and the certificate if it has a quorum.
-    VotesCollected {
-        shard: ShardId,
-        block_hash: Hash,
-        collector: Box<VoteCollector>,
-        certified: Option<Box<CertifiedHeader>>,
-    },
-    CertificateSubmitted(Box<CertifiedHeader>),
     ReadinessSubmitted(Readiness),
 
     /// This process takes part in consensus from now on, with this key and these logged records.
@@ -119,10 +109,8 @@ pub(crate) enum ConsensusEvent {
         response: Option<Option<Arc<MasterBlock>>>,
     },
 
-    /// One job's verdict on its part of a proposal's signatures.
+    /// The verdict on a proposal's signatures.
     SignaturesChecked(CallId, Result<(), String>),
-    /// The valid ones among one job's submitted certificates.
-    CertificatesChecked(Vec<CertifiedHeader>),
     /// The statement that the origin submitted, if it is valid.
     ReadinessChecked(NodeId, Option<Box<Readiness>>),
     /// Each submitted sync statement's origin, with the statement if its signature is valid.

@@ -120,6 +120,13 @@ impl Follower {
         }
     }
 
+    /// The first view that has not ended and whose proposal is not here. While finality is slow, the
+    /// validators are in that view. A faulty leader can make a follower skip only its own.
+    pub fn find_open_view(&self, context: &Context) -> u64 {
+        let mut views = context.get_view()..;
+        (views.find(|view| !self.proposals.contains_key(view))).expect("the proposals are finite")
+    }
+
     /// The height of the last proposal that extends the head. Each must be of a view that has begun,
     /// or follow its parent's, so the leader of a later view cannot raise the result.
     fn find_proposed_height(&self, context: &Context) -> Option<u64> {

@@ -8,16 +8,16 @@
 //! | `follower`, `subscription` | Which pushed blocks a follower takes, and from which provider |
 //! | `routing`, `keepalive` | Which validators get the votes and headers, and which connections stay open |
 //! | `round_trip` | What the network adds to each timeout |
-//! | `voter` | When a verifier sends tick votes and acknowledgements |
-//! | `certifier` | Where a collator sends its headers, and when it has a certificate |
-//! | `submitter` | When a certificate goes to the leader, and when to all validators |
+//! | `voter` | What a verifier's tick vote lists |
+//! | `submitter` | Which headers and statements a collator sends, and what its owners learn |
+//! | `delivery` | When a vote or header is sent again |
 //! | `validator` | What a validator proposes, accepts, signs, logs and sends |
 //! | `guard`, `rejoin` | Which votes are safe, and when a starting validator may cast them |
 
 mod action;
 mod catch_up;
-mod certifier;
 mod context;
+mod delivery;
 mod event;
 mod final_chain;
 mod follower;
@@ -45,7 +45,6 @@ use rubicon_types::{MonotonicMs, NodeId, Role};
 use crate::{head::Head, members::Members};
 pub(crate) use action::{Action, ConsensusAction, JournalRecord, Reply};
 use catch_up::UpdateOutcome;
-use certifier::Certifier;
 use context::Context;
 pub(crate) use event::{
     CallId, ConsensusEvent, Event, Now, ProbeResult, UpdatePurpose, UpdateRequest,
@@ -84,7 +83,6 @@ struct Roles {
     follower: Option<Follower>,
     validator: Option<Validator>,
     voter: Option<Voter>,
-    certifier: Option<Certifier>,
     submitter: Submitter,
     keepalive: Option<Keepalive>,
 }
@@ -104,9 +102,6 @@ impl MasterMachine {
             fork_exchange: ForkExchange::default(),
             roles: Roles {
                 follower: (members.local_validator.is_none()).then(|| Follower::new(&context)),
-                certifier: members
-                    .is_collator()
-                    .then(|| Certifier::new(&members.epoch)),
                 keepalive: (members.is_collator() || members.local_validator.is_some())
                     .then(Keepalive::default),
                 ..Roles::default()
@@ -131,9 +126,8 @@ impl MasterMachine {
         match event {
             Event::Timeout => {}
             // The replicas change their epoch a moment after the machine.
-            Event::BlockStored(header, _) | Event::HeaderSubmitted(header)
+            Event::BlockStored(header) | Event::HeaderSubmitted(header)
                 if header.epoch != epoch => {}
-            Event::CertificateSubmitted(certified) if certified.header.epoch != epoch => {}
             Event::MessageReceived(channel, origin, payload) => {
                 self.handle_message(channel, origin, payload);
             }
@@ -184,38 +178,12 @@ impl MasterMachine {
                     roles.voter = Some(Voter::new(&context.members.epoch, validator, *signer));
                 }
             }
-            Event::BlockStored(header, owner) => {
+            Event::BlockStored(header) => {
                 if let Some(voter) = &mut roles.voter {
-                    voter.handle_stored_block(context, *header, owner);
+                    voter.handle_stored_block(context, *header);
                 }
             }
-            Event::AcknowledgementsSigned(batch) => {
-                if let Some(voter) = &mut roles.voter {
-                    voter.handle_signed_batch(context, batch);
-                }
-            }
-            Event::HeaderSubmitted(header) => {
-                if let Some(certifier) = &mut roles.certifier {
-                    certifier.handle_header(context, *header);
-                }
-            }
-            Event::VotesCollected {
-                shard,
-                block_hash,
-                collector,
-                certified,
-            } => {
-                let block = (shard, block_hash);
-                if let Some(certifier) = &mut roles.certifier
-                    && let Some(certified) =
-                        certifier.handle_collected_votes(context, block, collector, certified)
-                {
-                    roles.submitter.insert_late_certificate(certified, now);
-                }
-            }
-            Event::CertificateSubmitted(certified) => {
-                (roles.submitter).insert_certificate(*certified, now.monotonic_ms);
-            }
+            Event::HeaderSubmitted(header) => roles.submitter.insert_header(context, *header),
             Event::ReadinessSubmitted(readiness) => {
                 // The leader would mute this process for a statement of the previous epoch.
                 if readiness.is_signed_in(&context.members.epoch) {
@@ -280,11 +248,7 @@ impl MasterMachine {
                     voter.handle_report(context, origin, &payload);
                 }
             }
-            (Channel::Acknowledgement, _) => {
-                if let Some(certifier) = &mut roles.certifier {
-                    certifier.handle_acknowledgement(context, origin, &payload);
-                }
-            }
+            (Channel::Support, _) => roles.submitter.handle_report(context, origin, &payload),
             _ => {
                 if let Some(validator) = &mut roles.validator {
                     let stored_blocks = roles.voter.as_ref().map(|voter| &voter.stored_blocks);
@@ -346,11 +310,8 @@ impl MasterMachine {
         if let Some(validator) = &mut roles.validator {
             validator.make_decisions(context);
         }
-        if let Some(certifier) = &mut roles.certifier {
-            certifier.make_decisions(context);
-        }
-        roles.submitter.make_decisions(context);
         if let Some(follower) = &mut roles.follower {
+            (roles.submitter).make_decisions(context, follower.find_open_view(context));
             follower.make_decisions(context, &mut self.chain);
         }
         if let Some(keepalive) = &mut roles.keepalive {

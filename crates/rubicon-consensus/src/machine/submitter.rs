@@ -1,122 +1,107 @@
-//! Delivery of a collator's certificates and readiness statements to the validators, until they are
-//! final or superseded.
+//! A collator's side of the vote path: it sends its headers and readiness statements to whoever may
+//! propose them, and tells each shard's owner what becomes of its blocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_master::{OwnerEvent, Readiness, RecentHeaders, SupportReport};
 use rubicon_network::Channel;
-use rubicon_types::{MonotonicMs, ShardId, TICK_MS};
+use rubicon_types::{Header, MonotonicMs, NodeId, ShardId, TICK_MS, decode};
 
 use super::{
+    action::Action,
     context::Context,
-    event::Now,
-    routing::{Recipients, list_proposers},
+    delivery::{Delivery, list_recipients},
+    routing::Recipients,
 };
-use crate::message::Submission;
-
-/// The oldest certificate is dropped beyond this. A process owns at most a few shards.
-const MAX_PENDING_CERTIFICATES: usize = 256;
+use crate::message::TickMessage;
 
 #[derive(Default)]
 pub(super) struct Submitter {
-    pending: VecDeque<PendingCertificate>,
+    /// Each shard's submitted blocks, until their heights are decided.
+    headers: BTreeMap<ShardId, RecentHeaders<Delivery>>,
     statements: BTreeMap<ShardId, PendingStatement>,
 }
 
 /// It goes to each new leader for a tick, after which its standby repeats it if that is needed.
 struct PendingStatement {
-    submission: Submission,
+    readiness: Readiness,
     recipients: Recipients,
     expires_at_ms: MonotonicMs,
 }
 
-struct PendingCertificate {
-    certified: CertifiedHeader,
-    /// The last leader to which it was sent.
-    leader: Option<u16>,
-    /// When it goes to the leader, on the monotonic clock. A tick later it goes to all validators.
-    send_at_ms: MonotonicMs,
-    /// When it last went to all validators.
-    broadcast_at_ms: Option<MonotonicMs>,
-}
-
-impl PendingCertificate {
-    fn get_broadcast_time_ms(&self) -> MonotonicMs {
-        self.broadcast_at_ms.unwrap_or(self.send_at_ms) + TICK_MS
-    }
-}
-
 impl Submitter {
-    /// Until the next tick, the leader has the block's tick votes, and would verify the certificate in vain.
-    pub fn insert_late_certificate(&mut self, certified: CertifiedHeader, now: Now) {
-        let age_ms = now.chain_ms.saturating_sub(certified.header.chain_time_ms);
-        self.insert_certificate(certified, now.monotonic_ms + TICK_MS.saturating_sub(age_ms));
-    }
-
-    pub fn insert_certificate(&mut self, certified: CertifiedHeader, send_at_ms: MonotonicMs) {
-        if (self.pending.iter()).any(|entry| entry.certified == certified) {
-            return;
+    pub fn insert_header(&mut self, context: &mut Context, header: Header) {
+        let (hash, tick_ms) = (header.hash(), header.chain_time_ms);
+        if header.shard.index() < context.head.state.shards.len()
+            && (self.headers.entry(header.shard).or_default()).insert(
+                header,
+                hash,
+                Delivery::default(),
+            )
+        {
+            context.push_action(Action::RecordStep("header_sent", vec![tick_ms]));
         }
-        if self.pending.len() == MAX_PENDING_CERTIFICATES {
-            self.pending.pop_front();
-        }
-        self.pending.push_back(PendingCertificate {
-            certified,
-            leader: None,
-            send_at_ms,
-            broadcast_at_ms: None,
-        });
     }
 
     pub fn insert_readiness(&mut self, readiness: Readiness, now_ms: MonotonicMs) {
-        let shard = readiness.shard;
         let statement = PendingStatement {
-            submission: Submission::Readiness(readiness),
+            readiness,
             recipients: Recipients::default(),
             expires_at_ms: now_ms + TICK_MS,
         };
-        self.statements.insert(shard, statement);
+        self.statements.insert(statement.readiness.shard, statement);
     }
 
-    pub fn make_decisions(&mut self, context: &mut Context) {
+    /// Only a validator that was sent the header counts, so a faulty one can mislead the owner only
+    /// while it is about to lead.
+    pub fn handle_report(&self, context: &mut Context, origin: NodeId, payload: &[u8]) {
+        let (Some(validator), Ok(report)) = (
+            context.members.find_validator(origin),
+            decode::<SupportReport>(payload),
+        ) else {
+            return context.mute(Channel::Support, origin, "invalid support report");
+        };
+        let headers = self.headers.get(&report.shard);
+        if (headers.and_then(|headers| headers.find(&report.block_hash)))
+            .is_some_and(|submitted| submitted.value.has_recipient(validator))
+        {
+            context.push_action(Action::NotifyOwner(OwnerEvent::Supported(report)));
+        }
+    }
+
+    /// `open_view` is the first view in which no block has been proposed.
+    pub fn make_decisions(&mut self, context: &mut Context, open_view: u64) {
+        self.retire_headers(context);
+        let proposers = list_recipients(context, open_view);
+        for submitted in self.headers.values_mut().flat_map(RecentHeaders::iter_mut) {
+            let recipients = submitted.value.poll_recipients(context, &proposers);
+            if !recipients.is_empty() {
+                let message = TickMessage::Header(Box::new(submitted.header.clone()));
+                context.send(&recipients, Channel::Tick, &message);
+            }
+        }
         (self.statements).retain(|_, entry| context.now.monotonic_ms < entry.expires_at_ms);
         for entry in self.statements.values_mut() {
-            let recipients = entry.recipients.take_new(&list_proposers(context));
-            context.send(&recipients, Channel::Submission, &entry.submission);
+            let recipients = entry.recipients.take_new(&proposers);
+            context.send(&recipients, Channel::Submission, &entry.readiness);
         }
-        self.send_certificates(context);
     }
 
-    fn send_certificates(&mut self, context: &mut Context) {
-        let (leader, now_ms) = (context.get_leader(), context.now.monotonic_ms);
-        self.pending.retain(|entry| {
-            let header = &entry.certified.header;
-            let shard = context.head.state.shards.get(header.shard.index());
-            shard.is_some_and(|shard| header.height > shard.header.height)
-        });
-        let (mut overdue, mut redirected) = (Vec::new(), Vec::new());
-        for entry in &mut self.pending {
-            // Once most shards have a final block of this tick, the owner's deadline does not wait, and
-            // the inclusion duty must begin before it.
-            let deadline_ms = entry.certified.header.chain_time_ms + 2 * TICK_MS;
-            let is_omitted = entry.broadcast_at_ms.is_none()
-                && !context.head.state.has_many_late_shards(deadline_ms);
-            if is_omitted || now_ms >= entry.get_broadcast_time_ms() {
-                (entry.broadcast_at_ms, entry.leader) = (Some(now_ms), Some(leader));
-                overdue.push(entry.certified.clone());
-            } else if context.poll_deadline(entry.send_at_ms)
-                && entry.leader.replace(leader) != Some(leader)
-            {
-                redirected.push(entry.certified.clone());
+    /// Forgets the decided headers, and reports those that the head has made final.
+    fn retire_headers(&mut self, context: &mut Context) {
+        let head = context.head.clone();
+        for (&shard, headers) in &mut self.headers {
+            for submitted in headers.remove_decided(&head.state.shards[shard.index()]) {
+                let mut entries =
+                    (head.block.iter()).flat_map(|master| master.block.get_shard_headers(shard));
+                if let Some(entry) = entries.find(|entry| entry.header == submitted.header) {
+                    context.push_action(Action::NotifyOwner(OwnerEvent::Finalized {
+                        shard,
+                        block_hash: submitted.hash,
+                        certified_at_ms: entry.certified_at_ms,
+                    }));
+                }
             }
-            context.poll_deadline(entry.get_broadcast_time_ms());
-        }
-        for submission in Submission::split_certificates(&overdue) {
-            metrics::counter!("rubicon_master_overdue_submissions_total").increment(1);
-            context.broadcast(Channel::Submission, &submission);
-        }
-        for submission in Submission::split_certificates(&redirected) {
-            context.send(&list_proposers(context), Channel::Submission, &submission);
         }
     }
 }

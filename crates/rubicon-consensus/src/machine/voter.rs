@@ -1,59 +1,33 @@
-//! A verifier process's votes: one tick vote to the leader, and an acknowledgement to the owner of
-//! each block that is late to become final.
+//! A verifier process's tick vote, which lists each unfinalized block that it has stored.
 //!
 //! A validator's other processes report their blocks to its consensus process, which votes for all of
 //! them. The leader's work then grows with the validators, and not with their processes.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use rubicon_master::{BlockHashes, Committees, StoredBlocks, TIMING, TickVote, VoteSigner};
+use rubicon_master::{BlockSet, Committees, StoredBlocks, TickVote, VoteSigner};
 use rubicon_network::Channel;
-use rubicon_runtime::Priority;
-use rubicon_types::{Epoch, Header, NodeId, Role, ShardId, decode, encode};
+use rubicon_types::{Epoch, Header, NodeId, Role, ShardId, decode};
 
 use super::{
     action::Action,
     context::Context,
-    event::Event,
-    routing::{Recipients, list_proposers},
+    delivery::{Delivery, list_recipients},
 };
-use crate::message::{Acknowledgement, StoredBlockReport, TickMessage};
+use crate::message::{StoredBlockReport, StoredTimes, TickMessage};
 
 pub(super) struct Voter {
     signer: VoteSigner,
     validator: u16,
     committees: Committees,
     pub stored_blocks: StoredBlocks,
-    /// The validators that have been sent the current vote.
-    recipients: Recipients,
-    /// When that vote was first sent, on the chain clock.
-    voted_at_ms: u64,
-    /// Each shard's last block, until its acknowledgement is due.
-    unacknowledged: BTreeMap<ShardId, UnacknowledgedBlock>,
-    is_signing: bool,
+    vote: Option<CurrentVote>,
 }
 
-struct UnacknowledgedBlock {
-    header: Header,
-    owner: NodeId,
-    stored_at_ms: u64,
-}
-
-impl UnacknowledgedBlock {
-    fn get_due_time_ms(&self) -> u64 {
-        self.header.chain_time_ms.min(self.stored_at_ms) + TIMING.acknowledgement_delay_ms
-    }
-
-    fn sign_acknowledgement(self, signer: &VoteSigner) -> (NodeId, Bytes) {
-        let message = Acknowledgement {
-            shard: self.header.shard,
-            block_hash: self.header.hash(),
-            stored_at_ms: self.stored_at_ms,
-            vote: signer.sign(&self.header),
-        };
-        (self.owner, encode(&message).into())
-    }
+struct CurrentVote {
+    message: TickMessage,
+    blocks: BlockSet,
+    /// The shard and height of each of `blocks`.
+    heights: Vec<(ShardId, u64)>,
+    delivery: Delivery,
 }
 
 impl Voter {
@@ -63,30 +37,21 @@ impl Voter {
             validator,
             committees: Committees::new(epoch),
             stored_blocks: StoredBlocks::default(),
-            recipients: Recipients::default(),
-            voted_at_ms: 0,
-            unacknowledged: BTreeMap::new(),
-            is_signing: false,
+            vote: None,
         }
     }
 
-    pub fn handle_stored_block(&mut self, context: &mut Context, header: Header, owner: NodeId) {
-        let hash = header.hash();
-        (self.stored_blocks).insert_block(header.clone(), hash, context.now.monotonic_ms);
+    pub fn handle_stored_block(&mut self, context: &mut Context, header: Header) {
+        let (hash, now) = (header.hash(), context.now);
+        (self.stored_blocks).insert_block(header.clone(), hash, now.chain_ms, now.monotonic_ms);
         if !context.members.is_local(self.validator) {
-            let blocks = BlockHashes::from([(header.shard, hash)]);
+            let blocks = BlockSet::from([(header.shard, hash)]);
             let report = StoredBlockReport {
-                header: header.clone(),
+                header,
                 signature: self.signer.sign_tick_vote(self.validator, blocks).signature,
             };
             context.send(&[self.validator], Channel::StoredBlock, &report);
         }
-        let block = UnacknowledgedBlock {
-            header,
-            owner,
-            stored_at_ms: context.now.chain_ms,
-        };
-        self.unacknowledged.insert(block.header.shard, block);
     }
 
     /// Adds a block of another process of this validator to the next vote. The signature shows that the
@@ -103,91 +68,69 @@ impl Voter {
         if !is_assigned {
             return;
         }
-        let hash = header.hash();
+        let (hash, now) = (header.hash(), context.now);
         let vote = TickVote {
             validator: self.validator,
-            blocks: BlockHashes::from([(header.shard, hash)]),
+            blocks: BlockSet::from([(header.shard, hash)]),
             signature,
         };
         context.push_action(Action::ChargeSignatureChecks(1));
         match self.committees.verify_tick_votes([&vote]) {
-            true => (self.stored_blocks).insert_block(header, hash, context.now.monotonic_ms),
+            true => (self.stored_blocks).insert_block(header, hash, now.chain_ms, now.monotonic_ms),
             false => context.mute(Channel::StoredBlock, origin, "invalid block report"),
         }
     }
 
-    pub fn handle_signed_batch(&mut self, context: &mut Context, batch: Vec<(NodeId, Bytes)>) {
-        self.is_signing = false;
-        for (owner, payload) in batch {
-            context.push_action(Action::Send(Channel::Acknowledgement, vec![owner], payload));
-        }
-    }
-
     pub fn make_decisions(&mut self, context: &mut Context) {
-        if context.members.is_local(self.validator) || !context.is_reachable(self.validator) {
-            self.send_tick_vote(context);
-        }
-        if !self.is_signing {
-            self.sign_acknowledgements(context);
-        }
-    }
-
-    /// Sends a due vote to the proposers, and the current vote to each new one.
-    fn send_tick_vote(&mut self, context: &mut Context) {
-        let (proposers, vote_time_ms) = (
-            list_proposers(context),
-            self.stored_blocks.get_vote_time_ms(),
-        );
-        let mut recipients = self.recipients.take_new(&proposers);
-        if !vote_time_ms.is_some_and(|time_ms| context.poll_deadline(time_ms))
-            && recipients.is_empty()
-        {
+        if !context.members.is_local(self.validator) && context.is_reachable(self.validator) {
             return;
         }
-        if vote_time_ms.is_some() {
-            (recipients, self.voted_at_ms) = (proposers, context.now.chain_ms);
+        let vote_time_ms = self.stored_blocks.get_vote_time_ms();
+        if vote_time_ms.is_some_and(|time_ms| context.poll_deadline(time_ms)) {
+            self.sign_vote(context);
         }
+        self.send_vote(context);
+    }
+
+    /// Replaces the current vote, unless that lists every unfinalized block.
+    fn sign_vote(&mut self, context: &mut Context) {
         let has_most_shards = self.stored_blocks.has_most_shards();
-        let blocks = self.stored_blocks.take_vote(&context.head.state);
-        let headers = (blocks.keys()).filter_map(|&shard| self.stored_blocks.get_header(shard));
+        let stored_times_ms = self.stored_blocks.take_vote(&context.head.state);
+        let blocks = BlockSet::from_iter(stored_times_ms.keys().copied());
+        let headers = (blocks.iter()).filter_map(|block| self.stored_blocks.find_header(block));
+        let heights = Vec::from_iter(headers.clone().map(|header| (header.shard, header.height)));
         let Some(tick_ms) = headers.map(|header| header.chain_time_ms).max() else {
             return;
         };
-        if has_most_shards
-            && context
-                .voted_tick
-                .is_none_or(|(last_ms, _)| last_ms != tick_ms)
-        {
+        if has_most_shards && (context.voted_tick).is_none_or(|(last_ms, _)| last_ms != tick_ms) {
             context.voted_tick = Some((tick_ms, context.now.monotonic_ms));
         }
-        let message = TickMessage::Vote {
-            vote: self.signer.sign_tick_vote(self.validator, blocks),
-            voted_at_ms: self.voted_at_ms,
-        };
-        context.send(&recipients, Channel::Tick, &message);
-        if vote_time_ms.is_some() {
-            context.push_action(Action::RecordStep("vote_sent", vec![tick_ms]));
-        }
-    }
-
-    /// Signs in a job, because 64 BLS votes take 10 ms.
-    fn sign_acknowledgements(&mut self, context: &mut Context) {
-        let state = &context.head.state;
-        (self.unacknowledged)
-            .retain(|shard, block| !state.has_final_height(*shard, block.header.height));
-        let is_due = |_: &ShardId, block: &mut UnacknowledgedBlock| {
-            context.poll_chain_time(block.get_due_time_ms())
-        };
-        let batch = Vec::from_iter(self.unacknowledged.extract_if(.., is_due));
-        if batch.is_empty() {
+        if (self.vote.as_ref()).is_some_and(|current| blocks.is_subset(&current.blocks)) {
             return;
         }
-        metrics::counter!("rubicon_master_fallback_votes_total").increment(batch.len() as u64);
-        self.is_signing = true;
-        let signer = self.signer.clone();
-        context.start_job(Priority::Critical, move || {
-            let sign = |(_, block): (_, UnacknowledgedBlock)| block.sign_acknowledgement(&signer);
-            Event::AcknowledgementsSigned(batch.into_iter().map(sign).collect())
+        let vote = self.signer.sign_tick_vote(self.validator, blocks.clone());
+        self.vote = Some(CurrentVote {
+            message: TickMessage::Vote {
+                vote,
+                stored_times: StoredTimes::new(context.now.chain_ms, stored_times_ms.into_values()),
+            },
+            blocks,
+            heights,
+            delivery: Delivery::default(),
         });
+        context.push_action(Action::RecordStep("vote_sent", vec![tick_ms]));
+    }
+
+    /// Delivers the current vote for as long as it lists an undecided height.
+    fn send_vote(&mut self, context: &mut Context) {
+        let state = &context.head.state;
+        self.vote.take_if(|current| {
+            (current.heights.iter()).all(|&(shard, height)| state.has_final_height(shard, height))
+        });
+        if let Some(current) = &mut self.vote {
+            let recipients = list_recipients(context, context.get_view());
+            let recipients = current.delivery.poll_recipients(context, &recipients);
+            context.send(&recipients, Channel::Tick, &current.message);
+        }
     }
 }

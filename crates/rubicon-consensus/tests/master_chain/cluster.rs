@@ -1,4 +1,4 @@
-//! A simulated chain: validators, two collators that certify empty blocks, and a gateway.
+//! A simulated chain: validators, two collators of empty blocks, and a gateway.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,10 +7,11 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use rubicon_consensus::{MasterChain, MasterParts, decode_vote, start_follower, start_validator};
+use rubicon_consensus::{
+    MasterChain, MasterParts, Voter, decode_vote, start_follower, start_validator,
+};
 use rubicon_master::{
-    CertifiedHeader, Committees, FinalMasterBlock, FinalityVerifier, MasterState, VoteCollector,
-    VoteSigner, VoteSubject, derive_validator_keys,
+    FinalMasterBlock, FinalityVerifier, MasterState, VoteSigner, VoteSubject, derive_validator_keys,
 };
 use rubicon_network::{
     Channel, Network,
@@ -24,8 +25,6 @@ use rubicon_types::{
 };
 
 const COLLATOR_COUNT: usize = 2;
-/// Shard certificates need only this many validators, which keeps large tests quick.
-const MAX_COMMITTEE_SIZE: usize = 4;
 
 type Filter = Box<dyn Fn(&Delivery) -> Option<bytes::Bytes> + Send>;
 
@@ -62,6 +61,8 @@ pub struct Observations {
     pub allows_conflicts: bool,
     /// Returns the payload to deliver, if any.
     pub filter: Option<Filter>,
+    /// The last process of each validator. They store every header that a collator makes.
+    voters: BTreeMap<usize, Voter>,
 }
 
 impl Observations {
@@ -101,7 +102,7 @@ pub fn derive_key(index: usize) -> SecretKey {
 fn create_genesis(validator_count: usize) -> Genesis {
     let create_shard = |owner: u16| ShardAssignment {
         collators: vec![owner, 1 - owner],
-        committee: (0..validator_count.min(MAX_COMMITTEE_SIZE) as u16).collect(),
+        committee: (0..validator_count as u16).collect(),
     };
     Genesis {
         name: "consensus".into(),
@@ -300,6 +301,10 @@ impl Cluster {
             }
             _ => start_follower(parts, optional_store.clone(), &records).await,
         };
+        if matches!(role, Role::Verifier { .. }) && self.produces_headers {
+            let signer = VoteSigner::new(&self.genesis.first_epoch(), &derive_key(node));
+            (self.observations.lock().voters).insert(node, chain.start_voter(signer));
+        }
         if let Role::Collator { index } = role
             && self.produces_headers
         {
@@ -443,7 +448,7 @@ impl Cluster {
     }
 }
 
-/// Certifies a child of the shard's final header at each tick.
+/// Submits a child of the shard's final header at each tick, and lets the validators store it.
 async fn produce_headers(
     runtime: Runtime,
     chain: MasterChain,
@@ -451,6 +456,11 @@ async fn produce_headers(
     shard: u16,
     observations: Arc<Mutex<Observations>>,
 ) {
+    let (certifier, mut events) = chain.start_certifier();
+    runtime.spawn(
+        "events",
+        async move { while events.recv().await.is_some() {} },
+    );
     loop {
         let tick_ms = (runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         runtime.sleep_until_ms(tick_ms + 20).await;
@@ -462,23 +472,8 @@ async fn produce_headers(
             tick_ms,
             &observations,
         );
-        chain.submit_certificate(certify_header(&genesis, header, runtime.now_ms()));
-    }
-}
-
-/// Signs `header` with the keys of a quorum of its committee.
-pub fn certify_header(genesis: &Genesis, header: Header, certified_at_ms: u64) -> CertifiedHeader {
-    let epoch = genesis.first_epoch();
-    let mut collector = VoteCollector::new(&Committees::new(&epoch), &header);
-    let certificate =
-        (epoch.config.shards[header.shard.index()].committee.iter()).find_map(|&validator| {
-            let signer = VoteSigner::new(&epoch, &derive_key(validator.into()));
-            collector.add(validator, signer.sign(&header))
-        });
-    CertifiedHeader {
-        header,
-        certificate: certificate.unwrap(),
-        certified_at_ms,
+        (observations.lock().voters.values()).for_each(|voter| voter.report_stored_block(&header));
+        certifier.submit_header(header);
     }
 }
 

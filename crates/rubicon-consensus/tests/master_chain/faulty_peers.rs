@@ -7,26 +7,14 @@ use std::sync::{
 
 use bytes::Bytes;
 use rubicon_consensus::test_messages::{
-    encode_quorum_certificate, encode_readiness, encode_shard_certificates, encode_tick_vote,
+    decode_header, encode_quorum_certificate, encode_tick_vote,
 };
-use rubicon_master::{
-    CertifiedHeader, ConsensusVerifier, QuorumCertificate, Readiness, VoteSigner, VoteSubject,
-};
+use rubicon_master::{ConsensusVerifier, QuorumCertificate, Readiness, VoteSigner, VoteSubject};
 use rubicon_network::{Channel, MUTE_DURATION_MS};
 use rubicon_runtime::simulate;
-use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, decode, encode};
+use rubicon_types::{Hash, NodeId, ShardId, TICK_MS, VoteScheme, encode};
 
-use crate::cluster::{Cluster, certify_header, create_header, derive_key};
-
-/// Certifies a child of the final header of `shard`, as validator 0 knows it.
-fn certify_child(cluster: &Cluster, shard: usize) -> CertifiedHeader {
-    let (state, now_ms) = (cluster.get_chain(0).get_state(), cluster.runtime.now_ms());
-    certify_header(
-        &cluster.genesis,
-        create_header(&state, 1, shard, now_ms, &cluster.observations),
-        now_ms,
-    )
-}
+use crate::cluster::{Cluster, derive_key};
 
 fn encode_invalid_nullification(cluster: &Cluster) -> Vec<u8> {
     let verifier = ConsensusVerifier::new(&cluster.genesis.first_epoch());
@@ -57,14 +45,8 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
             cluster.start_all().await;
             cluster.wait_for_progress(5_000).await;
             let (epoch, collator) = (cluster.genesis.first_epoch(), cluster.get_collator(0));
-            let valid = certify_child(&cluster, 0);
-            let forge_height = |height| {
-                let mut certified = valid.clone();
-                certified.header.height = height;
-                encode_shard_certificates(vec![certified])
-            };
             let sign_readiness = |signer| {
-                encode_readiness(Readiness::sign(
+                encode(&Readiness::sign(
                     &epoch.id,
                     &derive_key(signer),
                     0,
@@ -79,32 +61,7 @@ fn only_what_no_honest_peer_sends_gets_its_origin_muted() {
                 encode_tick_vote(signer.sign_tick_vote(3, [(ShardId(0), Hash::ZERO)].into()))
             };
             for (case, payload, expected) in [
-                ("forged certificate", forge_height(2), true),
-                (
-                    "too far ahead to be verified",
-                    forge_height(1_000_000),
-                    false,
-                ),
-                (
-                    "another collator's shard",
-                    encode_shard_certificates(vec![certify_child(&cluster, 1)]),
-                    true,
-                ),
-                (
-                    "too many certificates",
-                    encode_shard_certificates(vec![valid.clone(); 9]),
-                    true,
-                ),
-                (
-                    "valid certificate",
-                    encode_shard_certificates(vec![valid.clone()]),
-                    false,
-                ),
-                (
-                    "replayed certificate",
-                    encode_shard_certificates(vec![valid.clone(); 8]),
-                    false,
-                ),
+                ("malformed readiness", vec![0], true),
                 ("forged readiness", sign_readiness(0), true),
                 ("valid readiness", sign_readiness(collator), false),
             ] {
@@ -177,25 +134,30 @@ fn flood_of_invalid_consensus_certificates_is_dropped_before_decoding() {
 }
 
 #[test]
-fn certificate_that_is_withheld_from_the_leader_does_not_depose_it() {
+fn header_that_is_withheld_from_every_leader_costs_no_view() {
     simulate(1, |context| async move {
-        let mut cluster = Cluster::with_idle_shards(context, 7, 2);
-        cluster.start_all().await;
-        cluster.wait_for_progress(5_000).await;
-        for height in 1..=10 {
-            let leader = cluster.get_leader();
-            let network = &cluster.get_process((leader + 1) % 7).network;
-            let payload = Bytes::from(encode_shard_certificates(vec![certify_child(&cluster, 0)]));
-            for node in (0..7).filter(|&node| node != leader) {
-                network.send(NodeId(node as u16), Channel::Submission, payload.clone());
-            }
-            let is_final =
-                || (cluster.get_chain(0).get_state()).has_final_height(ShardId(0), height);
-            cluster.wait_until("finality", 5_000, is_final).await;
-            cluster.sleep_ms(TICK_MS).await;
-        }
+        let cluster = Cluster::start(context, 7).await;
+        cluster.observations.lock().votes.clear();
+        drop_headers(&cluster, 1, |_| true);
+        cluster.sleep_ms(10 * TICK_MS).await;
+        let state = cluster.get_chain(0).get_state();
+        assert!(state.shards[1].header.height >= state.shards[0].header.height + 9);
         assert_eq!(cluster.count_nullify_votes(), 0);
     });
+}
+
+/// Keeps the headers of the first `shard_count` shards from the validators that `is_omitting` selects.
+fn drop_headers(
+    cluster: &Cluster,
+    shard_count: u8,
+    is_omitting: impl Fn(usize) -> bool + Send + 'static,
+) {
+    cluster.observations.lock().filter = Some(Box::new(move |delivery| {
+        let is_omitted = delivery.channel == Channel::Tick
+            && is_omitting(delivery.recipient.index())
+            && decode_header(&delivery.payload).is_some_and(|header| header.shard.0 < shard_count);
+        (!is_omitted).then(|| delivery.payload.clone())
+    }));
 }
 
 #[test]
@@ -204,18 +166,7 @@ fn leader_that_omits_healthy_shards_cannot_replace_their_owners() {
         simulate(seed, |context| async move {
             let cluster = Cluster::start(context, 4).await;
             let leader = cluster.get_leader();
-            cluster.observations.lock().filter = Some(Box::new(move |delivery| {
-                let is_omitted = (delivery.channel, delivery.recipient.index())
-                    == (Channel::Submission, leader)
-                    && decode::<(u8, Vec<CertifiedHeader>)>(&delivery.payload).is_ok_and(
-                        |(_, entries)| {
-                            entries
-                                .iter()
-                                .any(|entry| entry.header.shard.0 < omitted_count)
-                        },
-                    );
-                (!is_omitted).then(|| delivery.payload.clone())
-            }));
+            drop_headers(&cluster, omitted_count, move |node| node == leader);
             cluster.wait_for_headers(4_000).await;
             assert_ne!(cluster.get_leader(), leader);
             let state = cluster.get_chain(cluster.get_gateway()).get_state();

@@ -173,7 +173,7 @@ fn leader_that_omits_a_shard_is_replaced() {
         let leader = cluster.get_leader();
         cluster.observations.lock().filter = Some(Box::new(move |delivery| {
             let is_omitted =
-                delivery.channel == Channel::Submission && delivery.recipient.index() == leader;
+                delivery.channel == Channel::Tick && delivery.recipient.index() == leader;
             (!is_omitted).then(|| delivery.payload.clone())
         }));
         cluster.wait_for_headers(4_000).await;

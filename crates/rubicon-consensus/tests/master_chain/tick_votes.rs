@@ -7,7 +7,7 @@ use rubicon_consensus::{Certifier, Voter};
 use rubicon_master::{CertifiedHeader, OwnerEvent, VoteSigner};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::{SimulatedContext, simulate};
-use rubicon_types::{Header, NodeId, TICK_MS};
+use rubicon_types::{Header, NodeId, ShardSet, TICK_MS};
 
 use crate::cluster::{Cluster, create_header, derive_key};
 
@@ -72,7 +72,7 @@ impl Shards {
             for (validator, voter) in self.voters.iter().enumerate() {
                 let mut header = header.clone();
                 if deliver(validator, &mut header) {
-                    voter.report_stored_block(&header, NodeId(owner as u16));
+                    voter.report_stored_block(&header);
                 }
             }
             self.certifiers[shard % 2].submit_header(header);
@@ -114,9 +114,8 @@ impl Shards {
     async fn check_tick(&self, max_delay_ms: u64) {
         let blocks = self.run_tick(|_, _| true).await;
         assert_eq!(blocks.len(), SHARD_COUNT);
-        for (delay_ms, certified) in blocks.values() {
+        for (delay_ms, _) in blocks.values() {
             assert!(*delay_ms <= max_delay_ms, "delay_ms is {delay_ms}");
-            assert!(!certified.certificate.is_standalone());
         }
     }
 
@@ -148,10 +147,11 @@ fn stored_block_is_final_at_its_owner_in_six_hops_across_leader_changes() {
         }
         assert_ne!(shards.cluster.get_leader(), leader);
         shards.cluster.sleep_ms(10).await;
-        let (certified, acknowledged): (Vec<OwnerEvent>, Vec<_>) = (shards.events.lock().iter())
-            .partition(|event| matches!(event, OwnerEvent::Certified { .. }));
-        assert_eq!(certified.len(), SHARD_COUNT * TICK_COUNT);
-        assert_eq!(acknowledged, []);
+        let (finalized, supported): (Vec<OwnerEvent>, Vec<_>) =
+            (shards.events.lock().iter().cloned())
+                .partition(|event| matches!(event, OwnerEvent::Finalized { .. }));
+        assert_eq!(finalized.len(), SHARD_COUNT * TICK_COUNT);
+        assert_eq!(supported, []);
     });
 }
 
@@ -212,12 +212,12 @@ fn collator_needs_only_one_of_the_leader_and_its_provider() {
 }
 
 #[test]
-fn leader_that_ignores_tick_votes_and_certificates_is_replaced() {
+fn leader_that_ignores_tick_votes_is_replaced() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 4).await;
         let leader = shards.cluster.get_leader();
         shards.drop_messages(move |channel, recipient| {
-            recipient == leader && [Channel::Tick, Channel::Submission].contains(&channel)
+            recipient == leader && channel == Channel::Tick
         });
         let tick_ms = shards.store_blocks(|_, _| true).await;
         assert_eq!(
@@ -230,7 +230,7 @@ fn leader_that_ignores_tick_votes_and_certificates_is_replaced() {
 }
 
 #[test]
-fn owners_are_certified_within_the_tick_while_the_leader_is_silent() {
+fn owners_learn_their_quorums_within_the_tick_while_the_leader_is_silent() {
     simulate(1, |context| async move {
         let shards = Shards::start(context, 4).await;
         let cluster = &shards.cluster;
@@ -240,11 +240,13 @@ fn owners_are_certified_within_the_tick_while_the_leader_is_silent() {
         let tick_ms = shards.store_blocks(|_, _| true).await;
         shards.events.lock().clear();
         cluster.sleep_ms(TICK_MS - 100).await;
-        let is_certified = |event: &&OwnerEvent| matches!(event, OwnerEvent::Certified { .. });
-        assert_eq!(
-            shards.events.lock().iter().filter(is_certified).count(),
-            SHARD_COUNT
-        );
+        let select_shard = |event: &OwnerEvent| match event {
+            OwnerEvent::Supported(report) => report.certified_at_ms.map(|_| report.shard),
+            OwnerEvent::Finalized { shard, .. } => Some(*shard),
+        };
+        let supported_shards =
+            ShardSet::from_iter(shards.events.lock().iter().filter_map(select_shard));
+        assert_eq!(supported_shards.len(), SHARD_COUNT);
         let blocks = shards.wait_for_blocks(tick_ms, 2_500).await;
         assert_eq!(blocks.len(), SHARD_COUNT);
         assert!(

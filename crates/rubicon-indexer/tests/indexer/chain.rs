@@ -10,8 +10,8 @@ use rubicon_ledger::{
     Recipient, SignedPayment, encode_payments,
 };
 use rubicon_master::{
-    Certificate, CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState,
-    SignerSet, StateProof, derive_validator_keys,
+    CertifiedHeader, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, SignerSet,
+    StateProof, derive_validator_keys,
 };
 use rubicon_types::{
     Address, EpochConfig, Genesis, GenesisShard, Limits, PublicKey, SecretKey, ShardAssignment,
@@ -274,10 +274,7 @@ impl MockChain {
         }
         let certify = |block: &PaymentsBlock| CertifiedHeader {
             header: block.header.clone(),
-            certificate: Certificate::Ed25519 {
-                signers: SignerSet::new(1, [0]),
-                signatures: Vec::new(),
-            },
+            signers: SignerSet::new(1, [0]),
             certified_at_ms: 0,
         };
         let block = MasterBlock {

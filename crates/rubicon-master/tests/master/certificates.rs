@@ -1,29 +1,30 @@
 use proptest::prelude::*;
 use rubicon_master::{
-    Certificate, CertificateError, CertifiedHeader, Committees, Readiness, SignerSet, Vote,
-    VoteCollector, VoteSigner, compute_quorum,
+    Bitmap, Certificate, CertificateError, Committees, OwnerFault, Readiness, Vote, VoteCollector,
+    VoteSigner, compute_quorum,
 };
-use rubicon_types::{Genesis, Header, ShardId, VoteScheme, decode, encode};
+use rubicon_types::{Genesis, ShardId, VoteScheme, decode, encode};
 
-use crate::fixture::{Chain, create_child, create_genesis, create_validator_key};
+use crate::fixture::{Chain, create_genesis, create_validator_key};
 
 const SCHEMES: [VoteScheme; 2] = [VoteScheme::Ed25519, VoteScheme::Bls];
+const FAULT: OwnerFault = OwnerFault {
+    shard: ShardId(0),
+    term: 1,
+    height: 2,
+};
 
-fn sign_vote(genesis: &Genesis, validator: u16, header: &Header) -> Vote {
-    VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator)).sign(header)
+fn sign_vote(genesis: &Genesis, validator: u16, fault: &OwnerFault) -> Vote {
+    VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator))
+        .sign_owner_fault(fault)
 }
 
-fn certify_header(genesis: &Genesis, shard: u8, validators: &[u16]) -> CertifiedHeader {
-    let header = create_child(&genesis.get_header(ShardId(shard)), 600, 0);
-    let mut collector = VoteCollector::new(&Committees::new(&genesis.first_epoch()), &header);
-    let certificate = validators
-        .iter()
-        .find_map(|&validator| collector.add(validator, sign_vote(genesis, validator, &header)));
-    CertifiedHeader {
-        certificate: certificate.expect("the validators are a quorum"),
-        header,
-        certified_at_ms: 0,
-    }
+fn certify_fault(genesis: &Genesis, validators: &[u16]) -> Certificate {
+    let committees = Committees::new(&genesis.first_epoch());
+    let mut collector = VoteCollector::for_owner_fault(&committees, &FAULT);
+    (validators.iter())
+        .find_map(|&validator| collector.add(validator, sign_vote(genesis, validator, &FAULT)))
+        .expect("the validators are a quorum")
 }
 
 #[test]
@@ -35,48 +36,43 @@ fn quorum_is_more_than_two_thirds() {
 }
 
 #[test]
-fn batch_fails_if_any_certificate_is_for_another_header() {
+fn certificate_is_bound_to_its_subject() {
     for scheme in SCHEMES {
-        let genesis = create_genesis(3, 4, scheme);
+        let genesis = create_genesis(2, 4, scheme);
         let committees = Committees::new(&genesis.first_epoch());
-        let valid = [(0, [0, 1, 2]), (1, [3, 1, 2]), (2, [0, 3, 2])]
-            .map(|(shard, signers)| certify_header(&genesis, shard, &signers));
-        assert_eq!(committees.verify_certificates(&valid), Ok(()));
-        for index in 0..valid.len() {
-            let mut batch = valid.to_vec();
-            batch[index].header.fees += 1;
+        let certificate = certify_fault(&genesis, &[3, 1, 2]);
+        assert_eq!(committees.verify_certificate(&FAULT, &certificate), Ok(()));
+        for (shard, term, height) in [(ShardId(1), 1, 2), (ShardId(0), 2, 2), (ShardId(0), 1, 3)] {
             assert_eq!(
-                committees.verify_certificates(&batch),
-                Err(CertificateError::InvalidSignature {
-                    certificate_count: 3
-                })
+                committees.verify_certificate(
+                    &OwnerFault {
+                        shard,
+                        term,
+                        height
+                    },
+                    &certificate
+                ),
+                Err(CertificateError::InvalidSignature { shard, height })
             );
-            let mut expected = valid.to_vec();
-            expected.remove(index);
-            assert_eq!(committees.retain_valid(batch), expected);
         }
     }
 }
 
 #[test]
-fn swapped_signatures_do_not_cancel_in_a_batch() {
-    for scheme in SCHEMES {
-        let genesis = create_genesis(2, 4, scheme);
-        let [mut left, mut right] = [0, 1].map(|shard| certify_header(&genesis, shard, &[0, 1, 2]));
-        std::mem::swap(&mut left.certificate, &mut right.certificate);
-        assert!(
-            Committees::new(&genesis.first_epoch())
-                .verify_certificates([&left, &right])
-                .is_err()
-        );
-    }
+fn swapped_proofs_of_possession_do_not_cancel_in_a_batch() {
+    let mut config = create_genesis(1, 2, VoteScheme::Bls).config;
+    let [left, right] = &mut config.validators[..] else {
+        unreachable!("the set has two validators");
+    };
+    std::mem::swap(&mut left.bls_proof, &mut right.bls_proof);
+    assert!(Committees::verify_possession(&config).is_err());
 }
 
 #[test]
 fn certificate_is_bound_to_its_chain_scheme_and_signers() {
     for (scheme, other_scheme) in [(SCHEMES[0], SCHEMES[1]), (SCHEMES[1], SCHEMES[0])] {
         let genesis = create_genesis(1, 4, scheme);
-        let valid = certify_header(&genesis, 0, &[0, 1, 2]);
+        let valid = certify_fault(&genesis, &[0, 1, 2]);
         for other in [
             Genesis {
                 name: "other".into(),
@@ -89,7 +85,7 @@ fn certificate_is_bound_to_its_chain_scheme_and_signers() {
         ] {
             assert!(
                 Committees::new(&other.first_epoch())
-                    .verify_certificates([&valid])
+                    .verify_certificate(&FAULT, &valid)
                     .is_err()
             );
         }
@@ -103,15 +99,13 @@ fn certificate_is_bound_to_its_chain_scheme_and_signers() {
             vec![0b0111, 0],
         ] {
             let mut altered = valid.clone();
-            let (Certificate::Ed25519 { signers, .. }
-            | Certificate::Bls { signers, .. }
-            | Certificate::TickVotes { signers }) = &mut altered.certificate;
-            *signers = SignerSet(bitmap);
-            assert!(committees.verify_certificates([&altered]).is_err());
+            let (Certificate::Ed25519 { signers, .. } | Certificate::Bls { signers, .. }) =
+                &mut altered;
+            *signers = Bitmap(bitmap);
+            assert!(committees.verify_certificate(&FAULT, &altered).is_err());
         }
-        let mut unknown_shard = valid;
-        unknown_shard.header.shard = ShardId(200);
-        assert!(committees.verify_certificates([&unknown_shard]).is_err());
+        let shard = ShardId(200);
+        assert!((committees.verify_certificate(&OwnerFault { shard, ..FAULT }, &valid)).is_err());
     }
 }
 
@@ -120,14 +114,14 @@ fn only_committee_members_count_and_each_once() {
     for scheme in SCHEMES {
         let mut genesis = create_genesis(1, 7, scheme);
         genesis.config.shards[0].committee = vec![1, 3, 4, 6];
-        let certified = certify_header(&genesis, 0, &[0, 2, 5, 6, 6, 6, 3, 1]);
-        let signers = certified.certificate.signers().iter();
+        let certificate = certify_fault(&genesis, &[0, 2, 5, 6, 6, 6, 3, 1]);
+        let signers = certificate.signers().iter();
         let validators: Vec<_> = signers
             .map(|index| genesis.config.shards[0].committee[index])
             .collect();
         assert_eq!(validators, [1, 3, 6]);
         assert_eq!(
-            Committees::new(&genesis.first_epoch()).verify_certificates([&certified]),
+            Committees::new(&genesis.first_epoch()).verify_certificate(&FAULT, &certificate),
             Ok(())
         );
     }
@@ -200,23 +194,21 @@ proptest! {
     ) {
         let genesis = create_genesis(1, 10, scheme);
         let committees = Committees::new(&genesis.first_epoch());
-        let header = create_child(&genesis.get_header(ShardId(0)), 600, 0);
-        let mut collector = VoteCollector::new(&committees, &header);
+        let mut collector = VoteCollector::for_owner_fault(&committees, &FAULT);
         let mut valid_count = 0;
         for validator in order {
             let is_valid = !invalid.contains(&validator);
             let vote = match (is_valid, validator % 3) {
-                (true, _) => sign_vote(&genesis, validator, &header),
+                (true, _) => sign_vote(&genesis, validator, &FAULT),
                 (false, 0) => Vote::Bls([validator as u8; 96]),
-                (false, _) => sign_vote(&genesis, validator, &Header::default()),
+                (false, _) => sign_vote(&genesis, validator, &OwnerFault { term: 0, ..FAULT }),
             };
             valid_count += usize::from(is_valid);
             let certificate = collector.add(validator, vote);
             prop_assert_eq!(certificate.is_some(), is_valid && valid_count == compute_quorum(10));
             if let Some(certificate) = certificate {
                 prop_assert!(certificate.signers().iter().all(|index| !invalid.contains(&(index as u16))));
-                let certified = CertifiedHeader { header: header.clone(), certificate, certified_at_ms: 0 };
-                prop_assert_eq!(committees.verify_certificates([&certified]), Ok(()));
+                prop_assert_eq!(committees.verify_certificate(&FAULT, &certificate), Ok(()));
             }
         }
     }

@@ -1,6 +1,8 @@
 //! Golden bytes. A failure here means that stored blocks or signatures are no longer valid.
 
-use rubicon_master::{Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, Vote};
+use rubicon_master::{
+    Bitmap, Certificate, CertifiedHeader, MasterBlock, Readiness, SignerSet, Vote,
+};
 use rubicon_types::{Hash, Header, ShardId, Signature, encode};
 
 use crate::fixture::{Chain, create_collator_key, create_validator_key};
@@ -33,10 +35,6 @@ fn votes_and_certificates_keep_their_layout() {
 
 #[test]
 fn block_state_and_keys_keep_their_digests() {
-    let certificate = Certificate::Bls {
-        signers: SignerSet(vec![7]),
-        signature: [8; 48],
-    };
     let block = MasterBlock {
         epoch: 1,
         height: 1,
@@ -44,7 +42,7 @@ fn block_state_and_keys_keep_their_digests() {
         time_ms: 3,
         headers: vec![CertifiedHeader {
             header: Header::default(),
-            certificate,
+            signers: Bitmap(vec![7]),
             certified_at_ms: 4,
         }],
         readiness: vec![Readiness::sign(
@@ -69,6 +67,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[667480508199, 3b81c06404d1, b9932eb9b656, c6e5c90a503f]"
+        "[9c402eaf6248, 15c2b7f32ee8, b9932eb9b656, c6e5c90a503f]"
     );
 }

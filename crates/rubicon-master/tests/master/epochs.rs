@@ -225,12 +225,22 @@ fn shard_votes_and_readiness_are_valid_only_in_their_epoch() {
         let first = genesis.first_epoch();
         let second = create_start(&first).to_epoch();
         let committees = Committees::new(&second);
-        let mut header = create_child(&genesis.get_header(ShardId(0)), 600, 0);
-        header.epoch = 2;
+        let header = create_child(&genesis.get_header(ShardId(0)), 600, 0);
+        let (shard, term, height) = (ShardId(0), 0, 0);
+        let fault = rubicon_master::OwnerFault {
+            shard,
+            term,
+            height,
+        };
         for (epoch, is_valid) in [(&first, false), (&second, true)] {
-            let mut collector = VoteCollector::new(&committees, &header);
-            let vote = VoteSigner::new(epoch, &create_validator_key(0)).sign(&header);
-            assert_eq!(collector.add(0, vote).is_some(), is_valid);
+            let mut collector = VoteCollector::for_owner_fault(&committees, &fault);
+            let signer = VoteSigner::new(epoch, &create_validator_key(0));
+            assert_eq!(
+                collector.add(0, signer.sign_owner_fault(&fault)).is_some(),
+                is_valid
+            );
+            let vote = signer.sign_tick_vote(0, [(shard, header.hash())].into());
+            assert_eq!(committees.verify_tick_votes([&vote]), is_valid);
             let readiness =
                 Readiness::sign(&epoch.id, &create_collator_key(1), 1, ShardId(0), 0, 0, 0);
             assert_eq!(committees.verify_readiness(&readiness).is_ok(), is_valid);

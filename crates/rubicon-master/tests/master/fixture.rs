@@ -1,17 +1,17 @@
 //! A master chain whose shards' behaviour a test scripts tick by tick.
 
 use rubicon_master::{
-    Certificate, CertifiedHeader, MasterBlock, MasterState, Mempool, Readiness, SignerSet,
-    derive_validator_keys,
+    Bitmap, Certificate, CertifiedHeader, MasterBlock, MasterState, Mempool, Readiness,
+    StoredBlocks, TickVote, derive_validator_keys,
 };
 use rubicon_types::{
-    EpochConfig, Genesis, GenesisShard, Hash, Header, SecretKey, ShardAssignment, ShardId, TICK_MS,
-    VoteScheme,
+    EpochConfig, Genesis, GenesisShard, Hash, Header, MonotonicMs, SecretKey, ShardAssignment,
+    ShardId, Signature, TICK_MS, VoteScheme,
 };
 
 pub const START_MS: u64 = 1_000_000 * TICK_MS;
 
-/// The time from a tick until a running shard's certificate reaches the leader.
+/// The time from a tick until a running shard's votes reach the leader.
 pub const CERTIFICATION_MS: u64 = 50;
 
 pub fn create_validator_key(index: u16) -> SecretKey {
@@ -61,14 +61,14 @@ pub fn create_child(parent: &Header, chain_time_ms: u64, master_ref: u64) -> Hea
 
 /// The transition and the mempool verify no signatures, so this serves for any certificate.
 pub const PLACEHOLDER_CERTIFICATE: Certificate = Certificate::Ed25519 {
-    signers: SignerSet(Vec::new()),
+    signers: Bitmap(Vec::new()),
     signatures: Vec::new(),
 };
 
 pub fn attach_placeholder(header: Header) -> CertifiedHeader {
     CertifiedHeader {
         header,
-        certificate: PLACEHOLDER_CERTIFICATE,
+        signers: Bitmap::default(),
         certified_at_ms: 0,
     }
 }
@@ -79,6 +79,10 @@ pub struct Chain {
     pub mempool: Mempool,
     pub now_ms: u64,
     pub blocks: Vec<MasterBlock>,
+    /// Whether the standby of shard 0 claims it, with the verifiers' votes, once its owner is overdue.
+    pub has_standby: bool,
+    /// What every validator has stored.
+    stored_blocks: StoredBlocks,
 }
 
 impl Chain {
@@ -93,6 +97,8 @@ impl Chain {
             genesis,
             now_ms: START_MS,
             blocks: Vec::new(),
+            has_standby: false,
+            stored_blocks: StoredBlocks::default(),
         }
     }
 
@@ -149,14 +155,34 @@ impl Chain {
                 self.mempool.prune(&state);
                 self.state = state;
                 self.blocks.push(block);
+                if self.has_standby && self.state.is_owner_overdue(ShardId(0)) {
+                    self.submit_readiness(1 - self.get_ownership().0);
+                }
             }
             self.now_ms += 10;
         }
     }
 
+    /// Gives the leader `header` from its shard's owner, and every validator's vote for it.
     pub fn submit_header(&mut self, header: Header) {
-        self.mempool
-            .insert_certificate(attach_placeholder(header), self.now_ms);
+        let (config, now_ms) = (&self.state.config, self.now_ms);
+        let owner = self.state.shards[header.shard.index()].owner;
+        (self.stored_blocks).insert_block(header.clone(), header.hash(), now_ms, MonotonicMs::ZERO);
+        self.mempool.insert_header(config, owner, header, now_ms);
+        let stored_times_ms = self.stored_blocks.take_vote(&self.state);
+        for validator in 0..config.validators.len() as u16 {
+            let is_member =
+                |shard: ShardId| config.shards[shard.index()].committee.contains(&validator);
+            let blocks = stored_times_ms
+                .keys()
+                .filter(|(shard, _)| is_member(*shard));
+            let vote = TickVote {
+                validator,
+                blocks: blocks.copied().collect(),
+                signature: Signature([0; 64]),
+            };
+            self.mempool.insert_tick_vote(config, vote, [], now_ms);
+        }
     }
 
     /// The statement of a `collator` that is fully caught up with shard 0.

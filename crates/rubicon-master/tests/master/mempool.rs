@@ -1,7 +1,7 @@
-use rubicon_master::{Mempool, TIMING};
-use rubicon_types::{Hash, Header, ShardId, TICK_MS};
+use rubicon_master::TIMING;
+use rubicon_types::{Hash, Header, TICK_MS};
 
-use crate::fixture::{CERTIFICATION_MS, Chain, attach_placeholder, create_child};
+use crate::fixture::{CERTIFICATION_MS, Chain, create_child};
 
 fn create_next_header(chain: &Chain, shard: usize) -> Header {
     create_child(
@@ -11,7 +11,7 @@ fn create_next_header(chain: &Chain, shard: usize) -> Header {
     )
 }
 
-/// Runs one tick in which shard `n`'s certificate arrives at `arrivals_ms[n]`, which is ascending.
+/// Runs one tick in which shard `n`'s votes arrive at `arrivals_ms[n]`, which is ascending.
 /// Returns each master block's offset from the tick and its header count.
 fn run_tick(chain: &mut Chain, arrivals_ms: &[u64]) -> Vec<(u64, usize)> {
     let tick_ms = chain.now_ms;
@@ -99,7 +99,7 @@ fn leader_does_not_wait_for_backlogged_shards_once_three_quarters_are_in() {
 }
 
 #[test]
-fn tick_without_certificates_has_an_empty_block() {
+fn tick_without_votes_has_an_empty_block() {
     let mut chain = Chain::start(2);
     let expected_ms = CERTIFICATION_MS + TIMING.proposal_deadline_ms;
     assert_eq!(run_tick(&mut chain, &[]), [(expected_ms, 0)]);
@@ -129,12 +129,11 @@ fn longest_fork_wins_and_the_other_is_pruned() {
     }
     chain.run_until(chain.now_ms + 10);
     assert_eq!(chain.state.shards[0].header, winner_child);
-    assert_eq!(chain.mempool.list_certificates().count(), 0);
-    assert!(!chain.mempool.needs_certificate(&loser));
+    assert!(!chain.mempool.has_header(0, &(loser.shard, loser.hash())));
 }
 
 #[test]
-fn certificate_waits_for_its_master_ref() {
+fn block_waits_for_its_master_ref() {
     let mut chain = Chain::start(1);
     chain.blocks.clear();
     chain.submit_header(Header {
@@ -152,49 +151,39 @@ fn certificate_waits_for_its_master_ref() {
     );
 }
 
+/// A leader that waited for the child would wait for its own block.
 #[test]
-fn pending_certificates_are_bounded() {
+fn child_that_names_the_proposals_height_does_not_hold_up_its_parent() {
     let mut chain = Chain::start(1);
-    let next = create_next_header(&chain, 0);
-    for height in (next.height..next.height + 1000).rev() {
-        chain.submit_header(Header {
-            height,
-            ..next.clone()
-        });
-    }
-    assert_eq!(chain.mempool.list_certificates().count(), 32);
-    assert!(chain.mempool.contains(&attach_placeholder(next)));
+    let (parent, tick_ms) = (create_next_header(&chain, 0), chain.now_ms);
+    chain.blocks.clear();
+    chain.now_ms += TICK_MS;
+    chain.submit_header(create_child(
+        &parent,
+        tick_ms + TICK_MS,
+        parent.master_ref + 1,
+    ));
+    chain.submit_header(parent);
+    chain.run_until(chain.now_ms + 100);
+    let header_counts = chain.blocks.iter().map(|block| block.headers.len());
+    assert_eq!(Vec::from_iter(header_counts), [1, 1]);
 }
 
 #[test]
-fn validator_refuses_a_proposal_that_omits_a_shard_for_a_tick() {
-    let mut chain = Chain::start(2);
-    let header = create_next_header(&chain, 1);
-    chain.submit_header(header.clone());
-    let mut leader = Mempool::new(&chain.genesis);
-    let find_omitted = |leader: &Mempool, elapsed_ms| {
-        let (block, _) = leader.build_block(
-            &chain.genesis.first_epoch().config,
-            &chain.state,
-            chain.now_ms,
-        );
-        chain
-            .mempool
-            .list_omitted_shards(&chain.state, &block, chain.now_ms + elapsed_ms - TICK_MS)
-            .iter()
-            .next()
+fn pending_headers_are_bounded() {
+    let mut chain = Chain::start(1);
+    let next = create_next_header(&chain, 0);
+    let create_header = |height| Header {
+        height,
+        ..next.clone()
     };
-    assert_eq!(find_omitted(&leader, TICK_MS - 1), None);
-    assert_eq!(find_omitted(&leader, TICK_MS), Some(ShardId(1)));
-    leader.insert_certificate(
-        attach_placeholder(Header { fees: 1, ..header }),
-        chain.now_ms,
-    );
-    assert_eq!(
-        find_omitted(&leader, TICK_MS),
-        None,
-        "a competing block is progress too"
-    );
+    let headers = Vec::from_iter((next.height..next.height + 1000).rev().map(create_header));
+    headers
+        .iter()
+        .for_each(|header| chain.submit_header(header.clone()));
+    let is_held = |header: &&Header| chain.mempool.has_header(0, &(header.shard, header.hash()));
+    assert_eq!(headers.iter().filter(is_held).count(), 4);
+    assert!(is_held(&&next));
 }
 
 #[test]

@@ -1,14 +1,20 @@
 use proptest::prelude::*;
 use rubicon_master::Readiness;
-use rubicon_types::{Header, TICK_MS, VoteScheme};
+use rubicon_types::{Header, ShardId, TICK_MS, VoteScheme};
 
 use crate::fixture::{Chain, PLACEHOLDER_CERTIFICATE, create_child, create_genesis};
+
+/// Runs one tick in which the standby of shard 0 claims it if its owner is overdue.
+fn run_tick_with_standby(chain: &mut Chain, produce: impl FnMut(u16, &mut Header) -> bool) {
+    chain.has_standby = true;
+    chain.run_ticks(1, produce);
+}
 
 /// Counts the ticks until shard 0 finalizes a block, while only collators in `alive` produce it.
 fn count_ticks_until_progress(chain: &mut Chain, alive: &[u16]) -> u64 {
     let height = chain.state.shards[0].header.height;
     let progressed = (1..100).find(|_| {
-        chain.run_ticks(1, |owner, header| {
+        run_tick_with_standby(chain, |owner, header| {
             header.shard.0 != 0 || alive.contains(&owner)
         });
         chain.state.shards[0].header.height > height
@@ -36,10 +42,10 @@ fn only_the_shard_of_a_stopped_owner_passes_to_its_standby() {
 }
 
 #[test]
-fn owner_has_three_seconds_unless_the_verifiers_vote_against_it() {
-    for (has_votes, expected_tick_count) in [(false, 5), (true, 1)] {
+fn owner_keeps_the_shard_unless_the_verifiers_vote_against_it() {
+    for (has_votes, expected_tick_count) in [(false, None), (true, Some(1))] {
         let mut chain = Chain::start(3);
-        let tick_count = (1..20).find(|_| {
+        let tick_count = (1..100).find(|_| {
             match has_votes {
                 true => chain.submit_readiness(1),
                 false => chain.mempool.insert_readiness(chain.sign_readiness(1)),
@@ -47,8 +53,23 @@ fn owner_has_three_seconds_unless_the_verifiers_vote_against_it() {
             chain.run_ticks(1, |_, header| header.shard.0 != 0);
             chain.get_ownership() == (1, 1)
         });
-        assert_eq!(tick_count, Some(expected_tick_count));
+        assert_eq!(tick_count, expected_tick_count);
     }
+}
+
+#[test]
+fn standby_without_inbound_data_takes_only_an_overdue_shard() {
+    let mut chain = Chain::start(3);
+    let tick_count = (1..20).find(|_| {
+        chain.mempool.insert_readiness(Readiness {
+            complete_master_height: 1,
+            certificate: Some(PLACEHOLDER_CERTIFICATE),
+            ..chain.sign_readiness(1)
+        });
+        chain.run_ticks(1, |_, header| header.shard.0 != 0);
+        chain.get_ownership() == (1, 1)
+    });
+    assert_eq!(tick_count, Some(6));
 }
 
 #[test]
@@ -86,7 +107,7 @@ fn master_stall_does_not_count_against_the_owner() {
     for (stalled_tick_count, recovery_tick_count) in [(2, 1), (4, 1), (10, 3), (100_000, 3)] {
         let mut chain = Chain::start(2);
         chain.now_ms += stalled_tick_count * TICK_MS;
-        chain.run_ticks(recovery_tick_count, |_, _| false);
+        (0..recovery_tick_count).for_each(|_| run_tick_with_standby(&mut chain, |_, _| false));
         chain.run_ticks(5, |_, _| true);
         assert_eq!(
             chain.get_ownership(),
@@ -101,7 +122,7 @@ fn timeout_expires_even_if_every_master_block_is_late() {
     let mut chain = Chain::start(1);
     for _ in 0..11 {
         chain.now_ms += 2 * TICK_MS;
-        chain.run_ticks(1, |_, _| false);
+        run_tick_with_standby(&mut chain, |_, _| false);
     }
     assert_eq!(chain.get_ownership(), (1, 1));
 }
@@ -137,7 +158,10 @@ fn statement_with_stale_inbound_data_does_not_use_up_the_verifiers_votes() {
 #[test]
 fn slow_start_keeps_the_owner_and_a_missing_owner_is_replaced() {
     let mut chain = Chain::new(1);
-    chain.run_ticks(7, |_, _| false);
+    for _ in 0..7 {
+        chain.submit_readiness(1);
+        chain.run_ticks(1, |_, _| false);
+    }
     assert_eq!(chain.get_ownership(), (0, 0));
     assert!(count_ticks_until_progress(&mut chain, &[1]) <= 3);
 }
@@ -269,19 +293,17 @@ fn silent_owner_loses_the_shard_in_the_first_tick_that_it_misses() {
 
 #[test]
 fn statements_cannot_shorten_a_term_that_has_backed_off() {
-    let list_terms = |submits_statements| {
-        let mut chain = Chain::start(1);
-        count_ticks_until_progress(&mut chain, &[1]);
-        let terms = (0..40).map(|_| {
-            if submits_statements {
-                chain.submit_readiness(1 - chain.get_ownership().0);
-            }
-            chain.run_ticks(1, |_, _| false);
-            chain.get_ownership().1
-        });
-        terms.collect::<Vec<_>>()
-    };
-    assert_eq!(list_terms(true), list_terms(false));
+    let mut chain = Chain::start(1);
+    count_ticks_until_progress(&mut chain, &[1]);
+    let mut start_times_ms = Vec::new();
+    for _ in 0..2_400 {
+        let (owner, term) = chain.get_ownership();
+        chain.submit_readiness(1 - owner);
+        chain.run_until(chain.now_ms + 10);
+        start_times_ms.extend((chain.get_ownership().1 > term).then_some(chain.state.time_ms));
+    }
+    let durations_ms = Vec::from_iter(start_times_ms.windows(2).map(|pair| pair[1] - pair[0]));
+    assert_eq!(durations_ms, [3_150; 6]);
 }
 
 #[test]
@@ -336,12 +358,12 @@ fn two_standbys_cannot_keep_the_shard_by_claiming_it_in_turn() {
 }
 
 #[test]
-fn failover_waits_while_over_a_third_of_the_other_shards_are_late() {
+fn owner_is_overdue_later_while_over_a_third_of_the_other_shards_are_late() {
     for (late_count, expected_tick_count) in [(4, 5), (5, 6), (9, 6)] {
         let mut chain = Chain::start(9);
         let tick_count = (1..20).find(|_| {
             chain.run_ticks(1, |_, header| header.shard.0 >= late_count);
-            chain.get_ownership() == (1, 1)
+            chain.state.is_owner_overdue(ShardId(0))
         });
         assert_eq!(
             tick_count,
@@ -361,6 +383,7 @@ fn last_shard_to_resume_after_an_overload_has_one_more_tick() {
         chain.state.height,
     );
     chain.run_ticks(1, |_, header| header.shard.0 != 0);
+    assert!(!chain.state.is_owner_overdue(ShardId(0)));
     chain.submit_header(header);
     chain.run_ticks(5, |_, _| true);
     assert!(chain.state.shards.iter().all(|entry| entry.term == 0));
@@ -396,7 +419,7 @@ proptest! {
                 if is_working[0] {
                     chain.submit_readiness(0);
                 }
-                chain.run_ticks(1, |owner, _| is_working[usize::from(owner)]);
+                run_tick_with_standby(&mut chain, |owner, _| is_working[usize::from(owner)]);
             }
             prop_assert!(chain.get_ownership().1 - first_term <= 2 + live_tick_count / 4, "ownership flaps");
         }

@@ -1,44 +1,69 @@
 //! Support per shard across unequal tick votes.
 
-use rubicon_master::{
-    BlockHashes, Certificate, Committees, MasterBlock, SignerSet, StoredBlocks, VoteSigner,
-};
+use rubicon_master::{BlockSet, Committees, MasterBlock, SignerSet, StoredBlocks, VoteSigner};
 use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS, VoteScheme, encode};
 
 use crate::fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key};
 
-/// A leader that holds the header of each shard for one tick.
+/// A leader that holds the header of each shard for one tick, or for several.
 struct Leader {
     chain: Chain,
-    hashes: BlockHashes,
+    /// Each shard's newest header.
+    tips: Vec<Header>,
+    blocks: BlockSet,
+}
+
+fn remove_shard(blocks: &mut BlockSet, shard: u8) {
+    blocks.retain(|block| block.0 != ShardId(shard));
+}
+
+/// Replaces the blocks of `shard` by one that only `validator` lists.
+fn split_shard(blocks: &mut BlockSet, shard: u8, validator: u16) {
+    remove_shard(blocks, shard);
+    blocks.insert((ShardId(shard), Hash::of(&validator.to_le_bytes())));
 }
 
 impl Leader {
     fn new(shard_count: u16, validator_count: u16) -> Self {
         let genesis = create_genesis(shard_count, validator_count, VoteScheme::Ed25519);
-        let mut chain = Chain::from_genesis(genesis);
-        let mut hashes = BlockHashes::new();
-        for (owner, entry) in (0..).zip(&chain.state.shards) {
-            let header = create_child(&entry.header, START_MS, 0);
-            hashes.insert(header.shard, header.hash());
-            (chain.mempool).insert_header(&chain.state.config, owner, header, START_MS);
-        }
-        Self { chain, hashes }
+        let chain = Chain::from_genesis(genesis);
+        let tips = chain.state.shards.iter().map(|entry| entry.header.clone());
+        let mut leader = Self {
+            tips: tips.collect(),
+            blocks: BlockSet::new(),
+            chain,
+        };
+        leader.add_headers(0);
+        leader
     }
 
-    /// Adds a vote for every block, after `edit`. Validator `n` votes `n` ms after the tick.
-    fn add_vote(&mut self, validator: u16, edit: impl FnOnce(&mut BlockHashes)) {
-        let (genesis, mut blocks) = (&self.chain.genesis, self.hashes.clone());
+    /// Adds a child of each shard's newest header.
+    fn add_headers(&mut self, tick: u64) {
+        let Chain { mempool, state, .. } = &mut self.chain;
+        for (owner, tip) in (0..).zip(&mut self.tips) {
+            *tip = create_child(tip, START_MS + tick * TICK_MS, 0);
+            (self.blocks).extend(mempool.insert_header(
+                &state.config,
+                owner,
+                tip.clone(),
+                START_MS,
+            ));
+        }
+    }
+
+    /// Adds a vote for every block, after `edit`. Validator `n` has stored them `n` ms after the first tick.
+    fn add_vote(&mut self, validator: u16, edit: impl FnOnce(&mut BlockSet)) {
+        let (genesis, mut blocks) = (&self.chain.genesis, self.blocks.clone());
         edit(&mut blocks);
         let signer = VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator));
-        let (vote, voted_at_ms) = (
+        let (vote, stored_at_ms) = (
             signer.sign_tick_vote(validator, blocks),
             START_MS + u64::from(validator),
         );
         (self.chain.mempool).insert_tick_vote(
             &(&genesis.config).into(),
             vote,
-            voted_at_ms,
+            std::iter::repeat(stored_at_ms),
             START_MS + 200,
         );
     }
@@ -64,9 +89,7 @@ impl Leader {
 fn every_shard_is_certified_although_no_two_lists_are_equal() {
     let mut leader = Leader::new(7, 7);
     for validator in 0..7 {
-        leader.add_vote(validator, |blocks| {
-            blocks.retain(|shard, _| shard.0 != validator as u8)
-        });
+        leader.add_vote(validator, |blocks| remove_shard(blocks, validator as u8));
     }
     let block = leader.build_block();
     assert_eq!((block.headers.len(), block.tick_votes.votes.len()), (7, 6));
@@ -79,10 +102,10 @@ fn every_shard_is_certified_although_no_two_lists_are_equal() {
 fn owners_that_serve_half_or_equivocate_lose_only_their_own_blocks() {
     let (mut leader, mut control) = (Leader::new(4, 16), Leader::new(4, 16));
     for validator in 0..16 {
-        control.add_vote(validator, |blocks| blocks.retain(|shard, _| shard.0 >= 2));
+        control.add_vote(validator, |blocks| blocks.retain(|(shard, _)| shard.0 >= 2));
         leader.add_vote(validator, |blocks| {
-            blocks.insert(ShardId(0), Hash::of(&[validator as u8]));
-            blocks.retain(|shard, _| shard.0 != 1 || validator % 2 == 0);
+            split_shard(blocks, 0, validator);
+            blocks.retain(|(shard, _)| shard.0 != 1 || validator % 2 == 0);
         });
     }
     assert_eq!(leader.list_certified_shards(), [2, 3]);
@@ -91,65 +114,81 @@ fn owners_that_serve_half_or_equivocate_lose_only_their_own_blocks() {
 }
 
 #[test]
-fn vote_is_dropped_after_four_later_blocks_of_each_of_its_shards() {
+fn vote_replaces_only_the_earlier_ones_with_which_it_shares_a_shard() {
     let mut leader = Leader::new(2, 1);
-    leader.add_vote(0, |blocks| blocks.retain(|shard, _| shard.0 == 0));
-    leader.add_vote(0, |blocks| blocks.retain(|shard, _| shard.0 == 1));
+    leader.add_vote(0, |blocks| remove_shard(blocks, 1));
+    leader.add_vote(0, |blocks| remove_shard(blocks, 0));
     assert_eq!(leader.list_certified_shards(), [0, 1]);
-    for byte in 0..4 {
-        assert_eq!(leader.list_certified_shards(), [0, 1]);
-        leader.add_vote(0, |blocks| {
-            *blocks = [(ShardId(1), Hash([byte; 32]))].into()
-        });
-    }
+    leader.add_vote(0, |blocks| *blocks = [(ShardId(1), Hash::ZERO)].into());
     assert_eq!(leader.list_certified_shards(), [0]);
 }
 
 #[test]
-fn blocks_whose_votes_exclude_each_other_take_consecutive_master_blocks() {
+fn one_master_block_finalizes_shards_whose_voters_are_at_different_ticks() {
     let mut leader = Leader::new(2, 4);
+    leader.add_headers(1);
     for validator in 0..4 {
-        // The newest votes are split evenly, so they give neither block a quorum.
-        for shard in [validator % 2, 1 - validator % 2] {
-            leader.add_vote(validator, |blocks| {
-                blocks.insert(ShardId(shard as u8), Hash::ZERO);
-            });
-        }
+        let tip = &leader.tips[usize::from(validator % 2)];
+        let missing_block = (tip.shard, tip.hash());
+        leader.add_vote(validator, |blocks| assert!(blocks.remove(&missing_block)));
     }
-    for shard in 0..2 {
-        assert_eq!(leader.list_certified_shards(), [shard]);
-        let Chain { mempool, state, .. } = &mut leader.chain;
-        (_, *state) = mempool.build_block(&state.config, state, START_MS + 100);
-    }
+    assert_eq!(leader.list_certified_shards(), [0, 1]);
 }
 
 #[test]
-fn late_leader_finalizes_three_ticks_without_a_standalone_certificate() {
+fn late_leader_finalizes_four_ticks_with_the_signatures_of_one() {
     let mut leader = Leader::new(2, 4);
-    let mut headers = Vec::from_iter(
-        leader
-            .chain
-            .state
-            .shards
-            .iter()
-            .map(|entry| entry.header.clone()),
+    (1..4).for_each(|tick| leader.add_headers(tick));
+    (0..4).for_each(|validator| leader.add_vote(validator, |_| {}));
+    let block = leader.build_block();
+    assert_eq!((block.headers.len(), block.tick_votes.votes.len()), (8, 3));
+    assert_eq!(block.headers[7].header, leader.tips[1]);
+}
+
+/// A verifier can build a valid child on a block whose signature check has failed.
+#[test]
+fn votes_for_a_child_do_not_count_for_its_parent() {
+    let mut leader = Leader::new(1, 4);
+    let parent = (ShardId(0), leader.tips[0].hash());
+    leader.add_headers(1);
+    (0..3).for_each(|validator| leader.add_vote(validator, |_| {}));
+    let mut block = leader.build_block();
+    (0..4)
+        .for_each(|validator| leader.add_vote(validator, |blocks| assert!(blocks.remove(&parent))));
+    assert!(leader.list_certified_shards().is_empty());
+
+    let epoch = leader.chain.genesis.first_epoch();
+    let child = block.headers[1].compute_key();
+    block.tick_votes.common_blocks = vec![child];
+    for vote in &mut block.tick_votes.votes {
+        let signer = VoteSigner::new(&epoch, &create_validator_key(vote.validator));
+        vote.signature = signer
+            .sign_tick_vote(vote.validator, [child].into())
+            .signature;
+        vote.common_indexes = SignerSet::new(1, [0]);
+    }
+    assert!(leader.create_committees().verify_bundle(&block).is_err());
+    block.headers.remove(0);
+    assert_eq!(leader.create_committees().verify_bundle(&block), Ok(()));
+}
+
+#[test]
+fn bundle_grows_linearly_with_the_blocks_that_faulty_voters_invent() {
+    let mut leader = Leader::new(64, 31);
+    for validator in 0..21 {
+        leader.add_vote(validator, |blocks| {
+            let invent_block =
+                |index: u8| (ShardId(index / 3), Hash::of(&[index, validator as u8 / 2]));
+            blocks.extend((0..192).filter(|_| validator < 10).map(invent_block));
+        });
+    }
+    let bundle_bytes = encode(&leader.build_block().tick_votes).len();
+    assert!(
+        bundle_bytes <= (64 + 10 * 192) * 33 + 21 * 140,
+        "bundle_bytes is {bundle_bytes}"
     );
-    for tick in 0..3 {
-        for (owner, header) in (0..).zip(&mut headers) {
-            *header = create_child(header, START_MS + tick * TICK_MS, 0);
-            leader.hashes.insert(header.shard, header.hash());
-            let Chain { mempool, state, .. } = &mut leader.chain;
-            mempool.insert_header(&state.config, owner, header.clone(), START_MS);
-        }
-        (0..3).for_each(|validator| leader.add_vote(validator, |_| {}));
-    }
-    for _ in 0..3 {
-        assert_eq!(leader.list_certified_shards(), [0, 1]);
-        let Chain { mempool, state, .. } = &mut leader.chain;
-        (_, *state) = mempool.build_block(&state.config, state, START_MS + 100);
-        mempool.prune(state);
-    }
-    assert_eq!(leader.chain.state.shards[1].header, headers[1]);
+    (21..31).for_each(|validator| leader.add_vote(validator, |_| {}));
+    assert_eq!(leader.build_block().tick_votes.common_blocks.len(), 64);
 }
 
 #[test]
@@ -168,16 +207,14 @@ fn altered_bundle_is_refused() {
     let (block, committees) = (leader.build_block(), leader.create_committees());
     fn set_signers(block: &mut MasterBlock, indexes: &[usize]) {
         for entry in &mut block.headers {
-            let signers = SignerSet::new(4, indexes.iter().copied());
-            entry.certificate = Certificate::TickVotes { signers };
+            entry.signers = SignerSet::new(4, indexes.iter().copied());
         }
     }
-    let changes: [fn(&mut MasterBlock); 9] = [
+    let changes: [fn(&mut MasterBlock); 12] = [
         |block| block.headers[0].header.fees += 1,
         |block| {
             block.headers[0].header.fees += 1;
-            let hash = block.headers[0].header.hash();
-            block.tick_votes.default_hashes.insert(ShardId(0), hash);
+            block.tick_votes.common_blocks[0] = block.headers[0].compute_key();
         },
         |block| set_signers(block, &[0, 1, 2, 3]),
         |block| {
@@ -187,8 +224,11 @@ fn altered_bundle_is_refused() {
         |block| block.tick_votes.votes.extend_from_within(..1),
         |block| block.tick_votes.votes[0].signature.0[0] ^= 1,
         |block| block.tick_votes.votes[0].validator = 4,
-        |block| block.tick_votes.votes[0].default_shards.insert(ShardId(5)),
-        |block| block.tick_votes.votes[0].exceptions = [(ShardId(200), Hash::ZERO)].into(),
+        |block| block.tick_votes.votes[0].common_indexes.0[0] |= 1 << 5,
+        |block| block.tick_votes.votes[0].common_indexes.0.push(0),
+        |block| block.tick_votes.votes[0].other_blocks = [(ShardId(200), Hash::ZERO)].into(),
+        |block| block.tick_votes.votes[0].other_blocks = [block.tick_votes.common_blocks[0]].into(),
+        |block| block.tick_votes.common_blocks.reverse(),
     ];
     for (index, change) in changes.iter().enumerate() {
         let mut altered = block.clone();
@@ -198,16 +238,18 @@ fn altered_bundle_is_refused() {
             "change {index}"
         );
     }
-    assert!(committees.verify_certificates(&block.headers).is_err());
 }
 
 #[test]
-fn vote_for_the_shard_of_another_committee_is_refused() {
+fn vote_for_the_shard_of_another_committee_or_for_five_blocks_of_one_is_refused() {
     let mut genesis = create_genesis(2, 2, VoteScheme::Bls);
     genesis.config.shards[1].committee = vec![1];
     let signer = VoteSigner::new(&genesis.first_epoch(), &create_validator_key(0));
-    for (shard, expected) in [(0, true), (1, false)] {
-        let vote = signer.sign_tick_vote(0, [(ShardId(shard), Hash::ZERO)].into());
+    for (shard, block_count, expected) in
+        [(0, 4, true), (1, 1, false), (0, 5, false), (0, 0, false)]
+    {
+        let blocks = (0..block_count).map(|byte| (ShardId(shard), Hash([byte; 32])));
+        let vote = signer.sign_tick_vote(0, blocks.collect());
         assert_eq!(
             Committees::new(&genesis.first_epoch()).verify_tick_votes([&vote]),
             expected
@@ -222,7 +264,7 @@ fn process_votes_at_once_with_all_shards_and_shortly_after_most() {
     let store_shards = |stored: &mut StoredBlocks, tick: u64, shards: std::ops::Range<usize>| {
         for shard in shards {
             let header = create_child(&state.shards[shard].header, tick * TICK_MS, 0);
-            stored.insert_block(header.clone(), header.hash(), MonotonicMs::ZERO);
+            stored.insert_block(header.clone(), header.hash(), 0, MonotonicMs::ZERO);
         }
         stored.get_vote_time_ms().map(MonotonicMs::since_origin)
     };
@@ -249,8 +291,8 @@ fn leader_proposes_the_blocks_of_an_earlier_tick_at_once() {
 #[test]
 fn block_with_tick_votes_keeps_its_digests() {
     let mut leader = Leader::new(2, 2);
-    leader.add_vote(0, |_| {});
-    leader.add_vote(1, |blocks| blocks.extend([(ShardId(1), Hash::ZERO)]));
+    leader.add_vote(0, |blocks| split_shard(blocks, 1, 0));
+    leader.add_vote(1, |blocks| split_shard(blocks, 1, 1));
     let mut block = leader.build_block();
     assert_eq!(
         rubicon_types::decode(&encode(&block)).ok(),
@@ -259,43 +301,32 @@ fn block_with_tick_votes_keeps_its_digests() {
     // The formats of headers, configurations and the state have their own golden bytes.
     (block.parent_hash, block.state_hash) = (Hash::ZERO, Hash::ZERO);
     block.headers[0].header = Header::default();
-    (block.tick_votes.default_hashes.values_mut()).for_each(|hash| *hash = Hash([1; 32]));
+    (block.tick_votes.common_blocks.iter_mut()).for_each(|block| block.1 = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[275d8eb06ea2, a0843f0c4522]");
+    assert_eq!(format!("{digests:?}"), "[e40d210e57b2, c30919bdffff]");
 }
 
 #[test]
-fn tick_vote_counts_after_the_same_validator_votes_for_the_child() {
-    let count_headers = |has_child_vote: bool| {
-        let Chain {
-            genesis,
-            state,
-            mut mempool,
-            ..
-        } = Chain::from_genesis(create_genesis(1, 4, VoteScheme::Ed25519));
-        let header = create_child(&state.shards[0].header, START_MS, 0);
-        let child = create_child(&header, START_MS + TICK_MS, 0);
-        let now_ms = START_MS + TICK_MS + 100;
-        mempool.insert_header(&state.config, 0, header.clone(), START_MS);
-        let mut votes = vec![(0, &header), (1, &header), (2, &header)];
-        if has_child_vote {
-            votes.insert(2, (0, &child));
-        }
-        for (validator, block) in votes {
-            let signer = VoteSigner::new(&genesis.first_epoch(), &create_validator_key(validator));
-            let vote = signer.sign_tick_vote(validator, [(ShardId(0), block.hash())].into());
-            mempool.insert_tick_vote(&(&genesis.config).into(), vote, block.chain_time_ms, now_ms);
-        }
-        mempool
-            .build_block(&state.config, &state, now_ms)
-            .0
-            .headers
-            .len()
-    };
-    assert_eq!(count_headers(false), 1);
-    assert!(
-        count_headers(true) > 0,
-        "a block with a quorum of tick votes is not certified"
+fn vote_lists_each_stored_block_until_its_height_is_decided() {
+    let (mut stored, mut chain) = (StoredBlocks::default(), Chain::new(1));
+    let parent = create_child(&chain.state.shards[0].header, START_MS, 0);
+    let child = create_child(&parent, START_MS + TICK_MS, 0);
+    for (header, stored_at_ms) in [(&parent, 1), (&child, 2), (&parent, 3)] {
+        stored.insert_block(
+            header.clone(),
+            header.hash(),
+            stored_at_ms,
+            MonotonicMs::ZERO,
+        );
+    }
+    let [parent_entry, child_entry] = [(&parent, 1), (&child, 2)]
+        .map(|(header, time_ms)| ((header.shard, header.hash()), time_ms));
+    assert_eq!(
+        stored.take_vote(&chain.state),
+        [parent_entry, child_entry].into()
     );
+    chain.submit_header(parent);
+    chain.run_until(START_MS + TICK_MS);
+    assert_eq!(stored.take_vote(&chain.state), [child_entry].into());
 }

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rubicon_master::OwnerEvent;
+use rubicon_master::{OwnerEvent, SupportReport, compute_quorum};
 use rubicon_types::{Hash, Header, MonotonicMs, TICK_MS};
 
 use super::draft::Draft;
 use crate::{
     action::Action,
     context::{Context, record_block_phase},
-    proposal::Proposal,
+    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal},
 };
 
 /// Another block is final at the height of the attempt, or of its ancestor.
@@ -18,10 +18,16 @@ pub(super) const LOST_RACE_REASON: &str = "lost_race";
 pub(super) const EPOCH_END_REASON: &str = "epoch_ended";
 /// The attempt named a master height early, and a slice of it has not arrived.
 pub(super) const MISSING_SLICE_REASON: &str = "missing_slice";
-/// Without a quorum, the proposal goes again, directly, to those who have not voted.
+/// Without a quorum, the proposal goes again, directly, to those who are not reported to have voted.
 const RESEND_INTERVAL_MS: u64 = 250;
-/// Allows for the acknowledgements, which verifiers send 400 ms after the tick.
+/// Allows for the support reports, which collectors send 400 ms after the tick.
 const FIRST_RESEND_DELAY_MS: u64 = 550;
+/// A report may be false, so a block that is not final by then goes to every verifier, and again
+/// in each tick for as long as they would accept it.
+const FULL_RESEND_DELAY_MS: u64 = FIRST_RESEND_DELAY_MS + TICK_MS;
+/// A block with a reported quorum is given up once master blocks have omitted it for this much live
+/// time. The report was false, or the verifiers have restarted and lost their votes.
+const OMISSION_TIMEOUT_MS: u64 = 2 * TICK_MS;
 
 /// Whether the slices that a sealed proposal names can be read.
 #[derive(Clone, Copy)]
@@ -40,22 +46,32 @@ pub(super) struct Attempt<B> {
     /// The header and its hash, once the owner has built the block.
     pub built: Option<(Arc<Header>, Hash)>,
     pub is_durable: bool,
-    /// The chain clock when the quorum was complete.
-    pub certified_at_ms: Option<u64>,
-    /// The time from the tick until `master_ref` was final, if it was not final at the seal.
-    master_wait_ms: u64,
+    /// When a quorum had stored the block, by a collector's report or by the master block.
+    certified_at_ms: Option<u64>,
+    /// The chain clock when a report showed that.
+    reported_at_ms: Option<u64>,
+    /// The live time of the first master block that could have included this block, and has not.
+    omitted_at_live_ms: Option<u64>,
+    is_final: bool,
+    /// When the block would have been sealed if the owner had learned of its parent's quorum at once.
+    due_at_ms: u64,
+    /// When the block was sealed and its `master_ref` was final.
+    started_at_ms: u64,
     /// The slices above this master height were not here at the seal.
     complete_height: u64,
     queue_state: QueueState,
     binding_limit: &'static str,
     /// The chain clock when the owner submitted the header.
     submitted_at_ms: Option<u64>,
-    acknowledging_validators: BTreeSet<u16>,
+    /// The validators that any report has named.
+    supporters: BTreeSet<u16>,
     resend_at_ms: MonotonicMs,
+    full_resend_at_ms: Option<MonotonicMs>,
 }
 
 impl<B> Attempt<B> {
-    pub fn new(draft: Draft<B>, context: &Context<B>) -> Self {
+    /// `parent_stored_at_ms` is the parent's [storage time](Self::get_storage_times_ms).
+    pub fn new(draft: Draft<B>, context: &Context<B>, parent_stored_at_ms: u64) -> Self {
         let now_ms = context.now.monotonic_ms;
         let complete_height = (context.inbound.complete_master_height).max(draft.parent_master_ref);
         let queue_state = match get_master_ref(&draft.proposal) {
@@ -64,7 +80,8 @@ impl<B> Attempt<B> {
             _ => QueueState::Available,
         };
         Self {
-            master_wait_ms: 0,
+            due_at_ms: draft.proposal.chain_time_ms.max(parent_stored_at_ms),
+            started_at_ms: context.now.chain_ms,
             complete_height,
             queue_state,
             proposal: draft.proposal,
@@ -72,9 +89,13 @@ impl<B> Attempt<B> {
             built: None,
             is_durable: false,
             certified_at_ms: None,
+            reported_at_ms: None,
+            omitted_at_live_ms: None,
+            is_final: false,
             binding_limit: draft.binding_limit,
             submitted_at_ms: None,
-            acknowledging_validators: BTreeSet::new(),
+            supporters: BTreeSet::new(),
+            full_resend_at_ms: Some(now_ms + FULL_RESEND_DELAY_MS),
             resend_at_ms: now_ms + FIRST_RESEND_DELAY_MS,
         }
     }
@@ -83,12 +104,29 @@ impl<B> Attempt<B> {
     pub fn restart(&mut self, context: &mut Context<B>) {
         (self.built, self.certified_at_ms) = (None, None);
         (self.is_durable, self.submitted_at_ms) = (false, None);
-        self.acknowledging_validators.clear();
+        (self.reported_at_ms, self.omitted_at_live_ms) = (None, None);
+        self.supporters.clear();
         self.resend_proposal(context);
     }
 
-    pub fn is_certified(&self) -> bool {
+    /// Whether the block is final, or a quorum is reported to have stored it.
+    pub fn is_supported(&self) -> bool {
         self.certified_at_ms.is_some()
+    }
+
+    /// Returns whether [`OMISSION_TIMEOUT_MS`] has passed. Only master blocks count that were proposed
+    /// after the report, and after the block's parent and `master_ref`.
+    pub fn poll_omission_timeout(&mut self, context: &Context<B>) -> bool {
+        let (master, entry) = (&context.master, context.get_entry());
+        let is_omitted = self.proposal.height == entry.header.height + 1
+            && entry.finalized_at.max(get_master_ref(&self.proposal)) < master.height
+            && (self.reported_at_ms).is_some_and(|time_ms| time_ms <= master.time_ms);
+        let now_ms = master.clock.now_ms();
+        is_omitted && now_ms >= *self.omitted_at_live_ms.get_or_insert(now_ms) + OMISSION_TIMEOUT_MS
+    }
+
+    pub fn has_hash(&self, hash: &Hash) -> bool {
+        (self.built.as_ref()).is_some_and(|(_, built_hash)| built_hash == hash)
     }
 
     /// Whether the block was sealed in expectation of the slices of `master_height`.
@@ -106,8 +144,7 @@ impl<B> Attempt<B> {
         if matches!(self.queue_state, QueueState::AwaitingFinality)
             && master_ref <= context.master.height
         {
-            self.master_wait_ms =
-                (context.now.chain_ms).saturating_sub(self.proposal.chain_time_ms);
+            self.started_at_ms = context.now.chain_ms;
             self.queue_state = QueueState::AwaitingSlices(context.now.monotonic_ms);
         }
         if self.built.is_some() || master_ref <= context.inbound.complete_master_height {
@@ -115,27 +152,33 @@ impl<B> Attempt<B> {
         }
     }
 
-    /// The block's tick, and when the owner and a quorum had stored it, less its wait for `master_ref`.
+    /// The block's tick, and when the owner and a quorum had stored it, less its waits for the master chain.
     /// Unlike the arrival of the votes, that time depends only on the block's size and its way to the verifiers.
     pub fn get_storage_times_ms(&self) -> (u64, u64) {
         let stored_at_ms = self.certified_at_ms.max(self.submitted_at_ms).unwrap_or(0);
         (
             self.proposal.chain_time_ms,
-            stored_at_ms.saturating_sub(self.master_wait_ms),
+            stored_at_ms.saturating_sub(self.started_at_ms.saturating_sub(self.due_at_ms)),
         )
     }
 
-    pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
-        if (self.built.as_ref()).is_none_or(|(_, hash)| *hash != event.get_block().1) {
-            return;
-        }
-        match event {
-            OwnerEvent::Acknowledged { validator, .. } => {
-                self.acknowledging_validators.insert(validator);
-            }
-            OwnerEvent::Certified {
+    pub fn handle_support(&mut self, context: &Context<B>, event: &OwnerEvent) {
+        match *event {
+            OwnerEvent::Supported(ref report) => self.handle_report(context, report),
+            OwnerEvent::Finalized {
                 certified_at_ms, ..
-            } => self.record_certification(context, certified_at_ms),
+            } => self.record_finality(context, certified_at_ms),
+        }
+    }
+
+    fn handle_report(&mut self, context: &Context<B>, report: &SupportReport) {
+        let members = &context.master.config.shards[context.config.shard.index()].committee;
+        let indexes = report.supporters.iter();
+        (self.supporters).extend(indexes.filter_map(|index| members.get(index)));
+        if !self.is_supported() && self.supporters.len() >= compute_quorum(members.len()) {
+            let now_ms = context.now.chain_ms;
+            self.certified_at_ms = Some(report.certified_at_ms.unwrap_or(now_ms).min(now_ms));
+            self.reported_at_ms = Some(now_ms);
         }
     }
 
@@ -150,8 +193,25 @@ impl<B> Attempt<B> {
             context.push_action(Action::SubmitHeader(header.clone()));
         }
         // Nobody can vote before `master_ref` is final.
-        let may_have_votes = !matches!(self.queue_state, QueueState::AwaitingFinality);
-        while may_have_votes && !self.is_certified() && context.poll_deadline(self.resend_at_ms) {
+        if matches!(self.queue_state, QueueState::AwaitingFinality)
+            || self.proposal.height <= context.get_entry().header.height
+        {
+            return;
+        }
+        if (self
+            .full_resend_at_ms
+            .take_if(|at_ms| context.poll_deadline(*at_ms)))
+        .is_some()
+        {
+            let age_ms = (context.now.chain_ms).saturating_sub(self.proposal.chain_time_ms);
+            self.full_resend_at_ms = (age_ms + TICK_MS <= MAX_CLOCK_DIFFERENCE_MS)
+                .then_some(context.now.monotonic_ms + TICK_MS)
+                .filter(|at_ms| !context.poll_deadline(*at_ms));
+            self.resend_at_ms = context.now.monotonic_ms + RESEND_INTERVAL_MS;
+            let recipients = context.config.verifiers.keys().copied().collect();
+            context.push_action(Action::SendProposal(self.proposal.clone(), recipients));
+        }
+        while !self.is_supported() && context.poll_deadline(self.resend_at_ms) {
             self.resend_proposal(context);
         }
     }
@@ -159,7 +219,7 @@ impl<B> Attempt<B> {
     fn resend_proposal(&mut self, context: &mut Context<B>) {
         self.resend_at_ms = context.now.monotonic_ms + RESEND_INTERVAL_MS;
         let recipients = (context.config.verifiers.iter())
-            .filter(|(_, validator)| !self.acknowledging_validators.contains(validator))
+            .filter(|(_, validator)| !self.supporters.contains(validator))
             .map(|(node, _)| *node);
         context.push_action(Action::SendProposal(
             self.proposal.clone(),
@@ -167,11 +227,14 @@ impl<B> Attempt<B> {
         ));
     }
 
-    /// Marks the built block as certified, and logs that the first time.
-    pub fn record_certification(&mut self, context: &Context<B>, certified_at_ms: u64) {
-        let (Some((header, _)), None) = (&self.built, self.certified_at_ms) else {
+    /// Marks the built block as final, and logs that the first time. A quorum had stored it by
+    /// `certified_at_ms`, or by the time in a report.
+    pub fn record_finality(&mut self, context: &Context<B>, certified_at_ms: u64) {
+        let (Some((header, _)), false) = (&self.built, self.is_final) else {
             return;
         };
+        self.is_final = true;
+        let certified_at_ms = certified_at_ms.min(self.certified_at_ms.unwrap_or(u64::MAX));
         self.certified_at_ms = Some(certified_at_ms);
         record_block_phase("certified", header.chain_time_ms, certified_at_ms);
         context.record_phase("produced", header.chain_time_ms);
@@ -191,6 +254,9 @@ impl<B> Attempt<B> {
     }
 
     pub fn log_abandonment(&self, reason: &'static str) {
+        if self.is_final {
+            return;
+        }
         let Proposal {
             shard,
             height,

@@ -1,6 +1,6 @@
 //! One ownership term: fills a draft between ticks, seals it at the tick, and submits it.
 //!
-//! Every attempt is logged with `outcome` set to `produced` (certified and stored), `abandoned`
+//! Every attempt is logged with `outcome` set to `produced` (final), `abandoned`
 //! (its externals return to the mempool), `undecided` (the same, but it may be or become
 //! final) or `aborted` (it could not be built).
 
@@ -37,9 +37,9 @@ const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
 
 pub(crate) struct Owner<B> {
     pub term: u64,
-    /// The [storage times](Attempt::get_storage_times_ms) of the last block that has a certificate.
+    /// The [storage times](Attempt::get_storage_times_ms) of the last block that is final or has a reported quorum.
     pub last_certified_ms: (u64, u64),
-    /// Oldest first. Only the last one can lack a certificate.
+    /// Oldest first. Only the last one can lack a reported quorum.
     attempts: VecDeque<Attempt<B>>,
     /// The child of the last attempt, or of the final block if there is none.
     draft: Option<Draft<B>>,
@@ -96,8 +96,13 @@ impl<B: BatchSummary> Owner<B> {
         if std::mem::take(&mut clock_guard.has_unhandled_step) {
             self.handle_clock_step(context);
         }
+        if let Some(index) =
+            (self.attempts.iter_mut()).position(|entry| entry.poll_omission_timeout(context))
+        {
+            self.abandon_from(context, index, "omitted");
+        }
         if let Some(last) = self.attempts.back() {
-            if last.is_certified() {
+            if last.is_supported() {
                 self.last_certified_ms = last.get_storage_times_ms();
             } else if last.poll_slice_timeout(context) {
                 self.log_missing_slice(context, last.proposal.height);
@@ -110,7 +115,7 @@ impl<B: BatchSummary> Owner<B> {
             }
         }
         self.open_draft(context, final_height, limiter);
-        let may_seal = self.attempts.back().is_none_or(Attempt::is_certified);
+        let may_seal = self.attempts.back().is_none_or(Attempt::is_supported);
         if let Some(draft) = &mut self.draft {
             let takes_externals = draft.proposal.chain_time_ms >= clock_guard.stepped_from_ms;
             draft.request_flush(context, may_seal, takes_externals);
@@ -120,8 +125,8 @@ impl<B: BatchSummary> Owner<B> {
     /// Resumes at the current tick, after the chain clock has stepped back.
     fn handle_clock_step(&mut self, context: &mut Context<B>) {
         self.sealed_tick_ms = context.now.tick_ms();
-        let certified = self.attempts.iter().filter(|entry| entry.is_certified());
-        self.abandon_from(context, certified.count(), "clock_stepped");
+        let supported = self.attempts.iter().filter(|entry| entry.is_supported());
+        self.abandon_from(context, supported.count(), "clock_stepped");
     }
 
     /// Fixes the next block's parent and tick, as soon as the parent has been built.
@@ -182,7 +187,8 @@ impl<B: BatchSummary> Owner<B> {
         if let Some(sealed) = self.draft.take_if(|_| proposal.is_sealed) {
             batches.clone_from(&sealed.batches);
             self.sealed_tick_ms = proposal.chain_time_ms;
-            self.attempts.push_back(Attempt::new(sealed, context));
+            self.attempts
+                .push_back(Attempt::new(sealed, context, self.last_certified_ms.1));
             // The block with the newest master block cannot be built. This one reads the newest complete one.
             self.log_missing_slice(context, proposal.height);
         }
@@ -238,19 +244,15 @@ impl<B: BatchSummary> Owner<B> {
     }
 
     pub fn handle_support(&mut self, context: &Context<B>, event: OwnerEvent) {
-        if let Some(last) = self.attempts.back_mut() {
-            last.handle_support(context, event);
+        let hash = event.get_block().1;
+        if let Some(attempt) = self.attempts.iter_mut().find(|entry| entry.has_hash(&hash)) {
+            attempt.handle_support(context, &event);
         }
     }
 
     /// Forgets the attempt that became final, or abandons them all if another block won its height.
     pub fn handle_final_block(&mut self, context: &mut Context<B>, tip: FinalTip) {
-        let is_final = |oldest: &mut Attempt<B>| {
-            oldest
-                .built
-                .as_ref()
-                .is_some_and(|(_, hash)| *hash == tip.hash)
-        };
+        let is_final = |oldest: &mut Attempt<B>| oldest.has_hash(&tip.hash);
         let Some(mut attempt) = self.attempts.pop_front_if(is_final) else {
             let has_lost = (self.attempts.front()).is_some_and(|oldest| {
                 oldest.built.is_some() && oldest.proposal.height == tip.height
@@ -262,20 +264,19 @@ impl<B: BatchSummary> Owner<B> {
             };
             return self.abandon_from(context, 0, reason);
         };
-        attempt.record_certification(context, context.now.chain_ms);
+        attempt.record_finality(context, context.master.time_ms);
         self.last_certified_ms = self.last_certified_ms.max(attempt.get_storage_times_ms());
     }
 
     /// The externals are dropped with the mempool, and clients resend them in order.
     pub fn end_term(self, context: &Context<B>) {
-        for mut attempt in self.attempts {
-            // The master block that ends the term can also make the owner's last block final.
-            if (attempt.built.as_ref())
-                .is_some_and(|(_, hash)| *hash == context.get_entry().header_hash)
-            {
-                attempt.record_certification(context, context.now.chain_ms);
-            } else if !attempt.is_certified() {
-                attempt.log_abandonment("term_ended");
+        // The master block that ends the term can also make the owner's last blocks final.
+        let final_hash = context.get_entry().header_hash;
+        let final_index = (self.attempts.iter()).position(|entry| entry.has_hash(&final_hash));
+        for (index, mut attempt) in self.attempts.into_iter().enumerate() {
+            match Some(index) <= final_index {
+                true => attempt.record_finality(context, context.master.time_ms),
+                false => attempt.log_abandonment("term_ended"),
             }
         }
         tracing::info!(

@@ -129,6 +129,9 @@ pub struct Window {
     saturated_external_work: Option<u64>,
     inbound_usage: InboundUsage,
     decayed_work: u64,
+    /// Whether `decayed_work` also limits inbound messages, which takes a timeout. Their debits are final,
+    /// so delaying them saves no work and only makes the sources refuse payments.
+    is_inbound_decayed: bool,
     /// The external work of the last block that the owner's own checks did not cut short.
     proven_external_work: u64,
     /// See [`GRANT_BOUND_MEMORY_MS`].
@@ -168,6 +171,7 @@ impl Window {
             saturated_external_work: Some(0),
             inbound_usage: InboundUsage::default(),
             decayed_work: u64::MAX,
+            is_inbound_decayed: false,
             proven_external_work: 0,
             grant_bound_until_ms: 0,
             pending: VecDeque::new(),
@@ -309,7 +313,11 @@ impl Window {
             INBOUND_GROWTH_FACTOR,
         )
         .clamp(granted_work / SHARDS_PER_INBOUND_SHARE as u64, granted_work)
-        .min(self.decayed_work)
+        .min(if self.is_inbound_decayed {
+            self.decayed_work
+        } else {
+            u64::MAX
+        })
     }
 
     /// Records what the inbound messages of the newest block took, before or after it was finished.
@@ -392,6 +400,7 @@ impl Window {
         {
             self.decayed_work = u64::MAX;
         }
+        self.is_inbound_decayed &= self.decayed_work < u64::MAX;
         (self.last_certified_at_ms, self.last_latency_ms) = (now_ms, latency_ms);
     }
 
@@ -421,6 +430,7 @@ impl Window {
     pub fn abandon_blocks(&mut self, is_master_live: bool) {
         if let Some(block) = self.pending.front().filter(|_| is_master_live) {
             (self.decayed_work, self.resume_block_count) = (block.work / 2, 0);
+            self.is_inbound_decayed = true;
             self.timed_out_work.get_or_insert(block.work);
         }
         self.saturated_external_work = Some(0);

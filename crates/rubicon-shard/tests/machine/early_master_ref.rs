@@ -90,7 +90,8 @@ fn owner_builds_the_queue_once_the_height_is_final_and_does_not_count_the_wait()
     assert_eq!(replica.advance_to(TICK_MS + 700), "", "no resend");
     assert!((replica.finalize_in_master(&[], 1)).contains("Build(queue finish)"));
     replica.finish_block(2);
-    replica.resume_at(TICK_MS + 750);
+    replica.resume_at(TICK_MS + 900);
+    replica.master.time_ms = START_MS + TICK_MS + 750;
     replica.finalize_in_master(&[0], 2);
     replica.list_final_block(2);
     replica.handle_event(Event::BlockFinalized(create_tip(2)));

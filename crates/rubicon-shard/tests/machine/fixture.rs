@@ -83,6 +83,8 @@ pub struct Replica {
     pub master: MasterState,
     /// The last proposal that the replica sent.
     pub sent_proposal: Option<Proposal>,
+    /// The height of each proposal that it has sent.
+    pub sent_heights: Vec<u64>,
     /// The argument of the last `TakeExternals`.
     pub block_space: Option<BlockSpace>,
     /// How far the chain clock has stepped back.
@@ -137,6 +139,7 @@ impl Replica {
             config,
             master,
             sent_proposal: None,
+            sent_heights: Vec::new(),
             block_space: None,
             clock_lag_ms: 0,
             inbound: InboundView::default(),
@@ -162,6 +165,7 @@ impl Replica {
             if let Action::MulticastBatch(proposal, _) | Action::SendProposal(proposal, _) = &action
             {
                 self.sent_proposal = Some(proposal.clone());
+                self.sent_heights.push(proposal.height);
             }
             if let Action::TakeExternals(space) = action {
                 self.block_space = Some(space);

@@ -7,5 +7,6 @@ mod fixture;
 mod outcomes;
 mod owner;
 mod standby;
+mod support;
 mod sync;
 mod votes;

@@ -9,6 +9,7 @@ use rubicon_types::{Hash, TICK_MS};
 use crate::{
     fixture::{OWNER, Replica, create_tip},
     owner::supply_batches,
+    support::report_quorum,
 };
 
 /// Records the `outcome` label of each increment of `rubicon_attempts_total`.
@@ -95,4 +96,19 @@ fn block_that_loses_its_height_is_reported_as_abandoned() {
         })));
     });
     assert_eq!(outcomes, ["abandoned"]);
+}
+
+#[test]
+fn block_is_produced_when_it_is_final_and_not_when_a_quorum_is_reported() {
+    for (is_final, expected) in [(false, &[][..]), (true, &["produced"])] {
+        let outcomes = record_outcomes(|replica| {
+            report_quorum(replica, 2, TICK_MS);
+            if is_final {
+                replica.finalize_in_master(&[0], 2);
+                replica.list_final_block(2);
+                replica.handle_event(Event::BlockFinalized(create_tip(2)));
+            }
+        });
+        assert_eq!(outcomes, expected);
+    }
 }

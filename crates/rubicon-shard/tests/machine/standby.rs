@@ -2,7 +2,7 @@
 
 use rubicon_master::{Certificate, OwnerFault, SignerSet};
 use rubicon_shard::{Event, Proposal};
-use rubicon_types::ShardId;
+use rubicon_types::{ShardId, TICK_MS};
 
 use crate::fixture::{Replica, STANDBY, VERIFIER, create_sealed};
 
@@ -23,7 +23,10 @@ fn receive_certificate(replica: &mut Replica) -> String {
     let signers = SignerSet::default();
     replica.handle_event(Event::FailoverCertified(
         FAULT,
-        Certificate::TickVotes { signers },
+        Certificate::Ed25519 {
+            signers,
+            signatures: Vec::new(),
+        },
     ))
 }
 
@@ -172,4 +175,46 @@ fn verifier_measures_the_round_trip_in_each_term_and_every_16_ticks() {
     replica.master.shards[0].term += 1;
     replica.finalize_in_master(&[], 0);
     assert!(is_probed(&mut replica));
+}
+
+/// Finalizes master blocks without any shard block, `interval_ms` apart on the local clock and a tick apart
+/// by their times. The owner answers every probe. Returns their number when `action` is first taken.
+fn count_empty_blocks_until(replica: &mut Replica, interval_ms: u64, action: &str) -> Option<u64> {
+    (1..=40).find(|&count| {
+        let (master, time_ms) = (&replica.master, replica.master.time_ms + TICK_MS);
+        let built = master.build_block(&master.config, time_ms, Vec::new(), Vec::new());
+        replica.master = built.unwrap().1;
+        replica.master.shards[0].header.master_ref = replica.master.height;
+        replica.master.shards[1].header.chain_time_ms = time_ms;
+        let mut actions = replica.resume_at(TICK_MS + count * interval_ms);
+        actions += &replica.finalize_in_master(&[], 0);
+        replica.receive_reply(TICK_MS + count * interval_ms);
+        actions.contains(action)
+    })
+}
+
+#[test]
+fn verifier_votes_against_an_owner_that_answers_later_if_it_has_stored_its_block() {
+    let count_blocks = |has_block: bool, interval_ms| {
+        let (mut replica, sealed) = (Replica::start(VERIFIER), create_sealed(&[], 0));
+        replica.advance_to(TICK_MS);
+        if has_block {
+            replica.receive_proposal(sealed.clone());
+            replica.handle_event(Event::SignaturesChecked(sealed.id(), true));
+            replica.finish_block(2);
+            assert_eq!(
+                replica.handle_event(Event::LogSynced(sealed.id(), 1)),
+                "SendVote"
+            );
+        }
+        receive_vote_request(&mut replica, FAULT);
+        replica.receive_reply(TICK_MS);
+        count_empty_blocks_until(&mut replica, interval_ms, "SendFailoverVote").unwrap()
+    };
+    assert_eq!(
+        count_blocks(true, TICK_MS),
+        count_blocks(false, TICK_MS) + 2
+    );
+    // Leaders that date their blocks ahead gain nothing.
+    assert_eq!(count_blocks(true, 100), 33);
 }

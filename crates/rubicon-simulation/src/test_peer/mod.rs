@@ -45,14 +45,14 @@ pub enum Flood {
     FinalBlocks,
     /// Validly signed tick votes for blocks that do not exist.
     TickVotes,
-    /// Acknowledgements of blocks that are final.
-    Acknowledgements,
+    /// Reports that every verifier has stored a block.
+    SupportReports,
     /// Requests for the latest consensus certificate.
     CertificateRequests,
     /// The queries of a starting validator.
     RecoveryQueries,
-    /// Shard certificates of the next heights, with invalid signatures.
-    ShardCertificates,
+    /// Readiness statements whose failover votes have invalid signatures.
+    FailoverCertificates,
     /// Evidence of a fork with one valid and one forged block.
     ForkEvidence,
     /// Requests for master blocks and checkpoints.
@@ -101,7 +101,9 @@ impl Flood {
             Self::FailoverRequests => (Collators, Verifiers, Some(Channel::Failover), false),
             Self::FailoverVotes => (Verifiers, Collators, Some(Channel::Failover), false),
             Self::Headers => (Collators, Validators, Some(Channel::Tick), false),
-            Self::Readiness => (Collators, Validators, Some(Channel::Submission), false),
+            Self::Readiness | Self::FailoverCertificates => {
+                (Collators, Validators, Some(Channel::Submission), false)
+            }
             Self::QuorumCertificates
             | Self::ConflictingVotes
             | Self::OldVotes
@@ -109,7 +111,7 @@ impl Flood {
             Self::LeaderProposals => (Validators, Collators, Some(Channel::Leader), false),
             Self::FinalBlocks => (Validators, Collators, Some(Channel::FinalBlock), false),
             Self::TickVotes => (Verifiers, Validators, Some(Channel::Tick), false),
-            Self::Acknowledgements => (Verifiers, Collators, Some(Channel::Acknowledgement), false),
+            Self::SupportReports => (Validators, Collators, Some(Channel::Support), false),
             Self::CertificateRequests => (Validators, Validators, Some(Channel::Resolver), false),
             Self::RecoveryQueries => (
                 Validators,
@@ -117,7 +119,6 @@ impl Flood {
                 Some(Channel::ValidatorRequest),
                 true,
             ),
-            Self::ShardCertificates => (Replicas, Validators, Some(Channel::Submission), false),
             Self::ForkEvidence => (Replicas, Validators, Some(Channel::Fork), false),
             Self::MasterRequests => (Replicas, Validators, Some(Channel::Provider), true),
             Self::BlockRequests | Self::SliceRequests | Self::SnapshotRequests => {

@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use rubicon_consensus::{Acknowledgement, test_messages};
+use rubicon_consensus::test_messages;
 use rubicon_ledger::{Action, PaymentContent, Recipient, encode_payments};
 use rubicon_master::{
     Certificate, CertifiedHeader, ConsensusVerifier, FinalMasterBlock, Finality, ForkEvidence,
     MasterBlock, MasterState, OwnerFault, Proposal as MasterProposal, ProvenBlock, Readiness,
-    SignerSet, Vote, VoteSigner, VoteSubject,
+    SignerSet, SupportReport, Vote, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
 use rubicon_replica::protocol::{
@@ -70,7 +70,7 @@ impl TestPeer {
             Arc::new(MasterBlock {
                 height: state.height + 1,
                 headers: vec![
-                    forge_certificate(&state, &signer, &state.shards[0].header, 1);
+                    forge_header(&state, &state.shards[0].header);
                     LARGE_BLOCK_HEADER_COUNT
                 ],
                 ..head.block.clone()
@@ -113,7 +113,7 @@ impl TestPeer {
                 test_messages::encode_header(header)
             }),
             Flood::Readiness => encode_per_shard(&|header| {
-                test_messages::encode_readiness(Readiness::sign(
+                encode(&Readiness::sign(
                     &epoch.id,
                     key,
                     index,
@@ -148,21 +148,30 @@ impl TestPeer {
                     signer.sign_tick_vote(index, blocks.collect()),
                 )]
             }
-            Flood::Acknowledgements => encode_per_shard(&|header| {
-                encode(&Acknowledgement {
+            Flood::SupportReports => encode_per_shard(&|header| {
+                encode(&SupportReport {
                     shard: header.shard,
                     block_hash: header.hash(),
-                    stored_at_ms: 0,
-                    vote: signer.sign(header),
+                    supporters: list_all_members(&state, header.shard),
+                    certified_at_ms: Some(0),
                 })
             }),
             // The resolver's own encoding: a request id, the request tag and the view.
             Flood::CertificateRequests => vec![[&[0; 9][..], &view.to_be_bytes()].concat()],
             Flood::RecoveryQueries => vec![test_messages::encode_recovery_query(epoch.number())],
-            Flood::ShardCertificates => encode_per_shard(&|header| {
-                let certificates =
-                    (2..10).map(|offset| forge_certificate(&state, &signer, header, offset));
-                test_messages::encode_shard_certificates(certificates.collect())
+            Flood::FailoverCertificates => encode_per_shard(&|header| {
+                let (shard, height) = (header.shard, header.height);
+                let term = state.shards[shard.index()].term;
+                let statement =
+                    Readiness::sign(&epoch.id, key, index, shard, term, height, state.height);
+                encode(&Readiness {
+                    certificate: Some(forge_certificate(
+                        &state,
+                        &signer,
+                        &statement.get_owner_fault(),
+                    )),
+                    ..statement
+                })
             }),
             Flood::ForkEvidence => {
                 let conflicting = ProvenBlock::from(&forge_final_block(&head.block, finality));
@@ -265,23 +274,30 @@ impl TestPeer {
     }
 }
 
-/// Certifies a header `height_offset` above `header`, with one signature in every member's name.
-fn forge_certificate(
-    state: &MasterState,
-    signer: &VoteSigner,
-    header: &Header,
-    height_offset: u64,
-) -> CertifiedHeader {
-    let header = Header {
-        height: header.height + height_offset,
-        ..header.clone()
-    };
-    let member_count = state.config.shards[header.shard.index()].committee.len();
-    let signers = SignerSet::new(member_count, 0..member_count);
-    let certificate = match signer.sign(&header) {
+fn list_all_members(state: &MasterState, shard: ShardId) -> SignerSet {
+    let member_count = state.config.shards[shard.index()].committee.len();
+    SignerSet::new(member_count, 0..member_count)
+}
+
+/// A header above `header`, which names every member as a signer.
+fn forge_header(state: &MasterState, header: &Header) -> CertifiedHeader {
+    CertifiedHeader {
+        header: Header {
+            height: header.height + 1,
+            ..header.clone()
+        },
+        signers: list_all_members(state, header.shard),
+        certified_at_ms: 0,
+    }
+}
+
+/// Certifies `fault` with one signature in every member's name.
+fn forge_certificate(state: &MasterState, signer: &VoteSigner, fault: &OwnerFault) -> Certificate {
+    let signers = list_all_members(state, fault.shard);
+    match signer.sign_owner_fault(fault) {
         Vote::Ed25519(signature) => Certificate::Ed25519 {
+            signatures: vec![signature; signers.iter().count()],
             signers,
-            signatures: vec![signature; member_count],
         },
         Vote::Bls(point) => {
             // A compressed point is the x coordinate with the highest bit set.
@@ -291,11 +307,6 @@ fn forge_certificate(
             signature[0] |= 0x80;
             Certificate::Bls { signers, signature }
         }
-    };
-    CertifiedHeader {
-        header,
-        certificate,
-        certified_at_ms: 0,
     }
 }
 

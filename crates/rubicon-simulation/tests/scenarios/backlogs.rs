@@ -59,7 +59,11 @@ fn backlog_at_half_of_the_capacity_survives_a_power_loss() {
 
 #[test]
 fn slow_votes_do_not_shrink_the_window_below_a_light_load() {
-    run_scenario(1, create_parameters(100), async |cluster| {
+    (1..=4).for_each(delay_votes_at_a_light_load);
+}
+
+fn delay_votes_at_a_light_load(seed: u64) {
+    run_scenario(seed, create_parameters(100), async |cluster| {
         cluster.wait_for_blocks(4, 10_000).await;
         let load = Load {
             ordinary_percent: 30,
@@ -80,7 +84,8 @@ fn slow_votes_do_not_shrink_the_window_below_a_light_load() {
         let refusal_count = answers.refusals.len();
         assert!(
             refusal_count == 0,
-            "{refusal_count} payments were refused at 30% of the capacity"
+            "{refusal_count} payments were refused at 30% of the capacity, the first as {:?}",
+            answers.refusals.first()
         );
     });
 }

@@ -73,12 +73,13 @@ fn votes_certify_only_the_honestly_executed_block() {
     run_scenario(1, create_tiny_parameters(), async |cluster| {
         let mock = MockCollator::start(cluster).await;
         let (proposal, payments) = (mock.create_proposal().await, [mock.create_payment(None)]);
-        let votes = mock
-            .propose(&proposal, &payments, &cluster.chain.list_verifiers(SOURCE))
-            .await;
-        let honest = mock
-            .certify(mock.build_header(&proposal, &payments).await, &votes)
-            .unwrap();
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let votes = mock.propose(&proposal, &payments, &verifiers).await;
+        let honest = mock.build_header(&proposal, &payments).await;
+        assert_eq!(
+            votes,
+            verifiers.iter().map(|id| (*id, honest.hash())).collect()
+        );
         // Wrong balances, skipped or reordered messages, and wrong outcomes each change one root.
         let alterations: [fn(&mut Header); 3] = [
             |header| header.state_root.0[0] ^= 1,
@@ -87,17 +88,51 @@ fn votes_certify_only_the_honestly_executed_block() {
         ];
         for alter in alterations {
             let mut forged = honest.clone();
-            alter(&mut forged.header);
-            assert!(mock.certify(forged.header.clone(), &votes).is_none());
-            let submitter = cluster.chain.list_verifiers(SOURCE)[0];
-            cluster
-                .get_node(submitter)
-                .unwrap()
-                .master
-                .submit_certificate(forged);
+            alter(&mut forged);
+            mock.submit_header(&forged, &verifiers);
             cluster.sleep_ms(2 * TICK_MS).await;
             assert_eq!(cluster.get_height(SOURCE), proposal.height - 1);
         }
+        mock.submit_header(&honest, &verifiers);
+        cluster.sleep_ms(2 * TICK_MS).await;
+        assert_eq!(get_header(cluster, SOURCE), honest);
+        mock.stop();
+    });
+}
+
+/// A verifier executes a block beside the check of its signatures, and keeps it as a possible parent.
+#[test]
+fn votes_for_a_child_do_not_finalize_its_parent_with_a_forged_payment() {
+    run_scenario(1, create_tiny_parameters(), async |cluster| {
+        let mock = MockCollator::start(cluster).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let proposal = mock.create_proposal().await;
+        let forged = [mock.create_payment(Some(&SecretKey::from_seed(&[1; 32])))];
+        assert!(
+            mock.propose(&proposal, &forged, &verifiers)
+                .await
+                .is_empty()
+        );
+        let parent = mock.build_header(&proposal, &forged).await;
+        let child_proposal = Proposal {
+            height: parent.height + 1,
+            parent_hash: parent.hash(),
+            ..mock.create_proposal().await
+        };
+        let payments = [mock.create_payment(None)];
+        let votes = mock.propose(&child_proposal, &payments, &verifiers).await;
+        let replica = cluster.get_replica(verifiers[0], SOURCE).unwrap();
+        let child = replica.lock_state().await.unwrap().tip_header().clone();
+        assert_eq!(child.parent_hash, parent.hash());
+        assert_eq!(
+            votes,
+            verifiers.iter().map(|id| (*id, child.hash())).collect()
+        );
+        for header in [&parent, &child] {
+            mock.submit_header(header, &verifiers);
+        }
+        cluster.sleep_ms(4 * TICK_MS).await;
+        assert_eq!(cluster.get_height(SOURCE), proposal.height - 1);
         mock.stop();
     });
 }
@@ -128,38 +163,26 @@ fn equivocation_within_a_tick_gets_one_vote_per_verifier() {
 }
 
 #[test]
-fn two_certificates_at_one_height_make_one_block_final() {
+fn two_quorums_at_one_height_make_one_block_final() {
     for seed in 0..3 {
         run_scenario(seed, create_tiny_parameters(), async |cluster| {
             let (mock, verifiers) = (
                 MockCollator::start(cluster).await,
                 cluster.chain.list_verifiers(SOURCE),
             );
-            let mut certificates = Vec::new();
+            let mut headers = Vec::new();
             for _ in 0..2 {
                 let (proposal, payments): (Proposal, _) =
                     (mock.create_proposal().await, [mock.create_payment(None)]);
                 let votes = mock.propose(&proposal, &payments, &verifiers).await;
-                certificates.push(
-                    mock.certify(mock.build_header(&proposal, &payments).await, &votes)
-                        .unwrap(),
-                );
+                assert_eq!(votes.len(), verifiers.len());
+                headers.push(mock.build_header(&proposal, &payments).await);
             }
             for (index, verifier) in verifiers.iter().enumerate() {
-                let certified = certificates[(index + seed as usize) % 2].clone();
-                cluster
-                    .get_node(*verifier)
-                    .unwrap()
-                    .master
-                    .submit_certificate(certified);
+                mock.submit_header(&headers[(index + seed as usize) % 2], &[*verifier]);
             }
             cluster.sleep_ms(4 * TICK_MS).await;
-            let header = get_header(cluster, SOURCE);
-            assert!(
-                certificates
-                    .iter()
-                    .any(|certified| certified.header == header)
-            );
+            assert!(headers.contains(&get_header(cluster, SOURCE)));
             mock.stop();
         });
     }

@@ -5,45 +5,46 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rubicon_client::proto::PaymentStatus;
-use rubicon_consensus::{Acknowledgement, decode_tick_vote};
+use rubicon_consensus::{decode_tick_vote, test_messages::encode_tick_vote};
 use rubicon_ledger::{Action, Recipient};
-use rubicon_master::BlockHashes;
+use rubicon_master::{BlockSet, VoteSigner};
 use rubicon_network::{Channel, simulated::Delivery};
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::Store;
-use rubicon_types::{Hash, TICK_MS, decode};
+use rubicon_types::{Hash, TICK_MS};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_pruning_parameters,
     create_tiny_parameters, get_header, wait_for_answer, warm_up,
 };
 
-/// The blocks that a tick vote or an acknowledgement votes for. Empty for any other message.
-fn list_voted_blocks(delivery: &Delivery) -> BlockHashes {
-    match delivery.channel {
-        Channel::Tick => decode_tick_vote(&delivery.payload)
-            .map(|vote| vote.blocks)
-            .unwrap_or_default(),
-        Channel::Acknowledgement => {
-            let message: Acknowledgement = decode(&delivery.payload).unwrap();
-            [(message.shard, message.block_hash)].into()
-        }
-        _ => BlockHashes::new(),
-    }
+/// The blocks that a tick vote lists. Empty for any other message.
+fn list_voted_blocks(delivery: &Delivery) -> BlockSet {
+    let vote = decode_tick_vote(&delivery.payload).filter(|_| delivery.channel == Channel::Tick);
+    vote.map(|vote| vote.blocks).unwrap_or_default()
 }
 
-/// Drops the votes for the next `block_count` blocks of `SOURCE`, and returns their hashes.
+/// Keeps the next `block_count` blocks of `SOURCE` out of every tick vote, and returns their hashes.
 fn drop_votes(cluster: &Cluster, block_count: usize) -> Arc<Mutex<BTreeSet<Hash>>> {
     let hashes = Arc::new(Mutex::new(BTreeSet::new()));
     let filter_hashes = hashes.clone();
+    let (filter_cluster, epoch) = (cluster.clone(), cluster.chain.genesis.first_epoch());
     cluster.set_filter(move |delivery| {
-        let mut hashes = filter_hashes.lock();
-        let hash = list_voted_blocks(&delivery).remove(&SOURCE);
-        if hashes.len() < block_count {
-            hashes.extend(hash);
+        let (mut hashes, mut blocks) = (filter_hashes.lock(), list_voted_blocks(&delivery));
+        let listed_count = blocks.len();
+        blocks.retain(|&(shard, hash)| {
+            if shard == SOURCE && hashes.len() < block_count {
+                hashes.insert(hash);
+            }
+            !hashes.contains(&hash)
+        });
+        if blocks.len() == listed_count {
+            return Some(delivery.payload);
         }
-        hash.is_none_or(|hash| !hashes.contains(&hash))
-            .then_some(delivery.payload)
+        let chain = &filter_cluster.chain;
+        let signer = VoteSigner::new(&epoch, &chain.get_signing_key(delivery.origin));
+        let vote = signer.sign_tick_vote(chain.get_validator(delivery.origin)?, blocks);
+        (!vote.blocks.is_empty()).then(|| encode_tick_vote(vote).into())
     });
     hashes
 }
@@ -112,9 +113,9 @@ fn shard_without_certificates_changes_owner_only_at_the_longest_timeout() {
         cluster.sleep_ms(6_000).await;
         let first_term = get_term();
         cluster.sleep_ms(15_000).await;
-        // The timeout has backed off to 3 s, and no claim or failback may shorten a term.
+        // The verifiers hold each owner's block, so it has 4.2 s, and no claim or failback may shorten a term.
         let change_count = get_term() - first_term;
-        assert!((4..=5).contains(&change_count), "{change_count} changes");
+        assert!((3..=4).contains(&change_count), "{change_count} changes");
     });
 }
 
@@ -170,7 +171,7 @@ fn verifier_votes_only_for_a_durable_block() {
         let (filter_cluster, vote_count) = (cluster.clone(), Arc::new(Mutex::new(0)));
         let filter_vote_count = vote_count.clone();
         cluster.set_filter(move |delivery| {
-            for block_hash in list_voted_blocks(&delivery).into_values() {
+            for (_, block_hash) in list_voted_blocks(&delivery) {
                 let disk = Arc::new(filter_cluster.get_disk(delivery.origin).fork_durable());
                 let (_, records) =
                     Store::open_read_only(disk, filter_cluster.chain.chain_id).unwrap();

@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use rubicon_client::proto::PaymentStatus;
-use rubicon_master::{CertifiedHeader, Readiness};
+use rubicon_master::Readiness;
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_replica::SliceFault;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
-use rubicon_types::{NodeId, ShardId, ShardSet, TICK_MS, decode};
+use rubicon_types::{NodeId, ShardId, ShardSet, TICK_MS};
 
 use crate::{
     DESTINATION, SOURCE, assert_event, create_hot_traffic, create_tiny_parameters, get_header,
@@ -236,11 +236,6 @@ fn censor_source(cluster: &Cluster, leader: NodeId, standby: NodeId) {
         let is_dropped = match delivery.channel {
             Channel::Tick => (delivery.origin, delivery.recipient) == (owner, leader),
             Channel::Probe => (delivery.origin, delivery.recipient) == (owner, standby),
-            Channel::Submission if delivery.recipient == leader => {
-                decode::<(u8, Vec<CertifiedHeader>)>(&delivery.payload).is_ok_and(|(_, entries)| {
-                    entries.iter().any(|entry| entry.header.shard == SOURCE)
-                })
-            }
             _ => false,
         };
         (!is_dropped).then_some(delivery.payload)

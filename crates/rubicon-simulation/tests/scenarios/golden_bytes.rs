@@ -119,10 +119,18 @@ async fn write_shard_samples(cluster: &Cluster) {
         write_sample("snapshot", &encode_snapshot(state));
         state.final_header().height
     };
-    let parent_height = replica.read_state(read_state).await.unwrap();
+    let mut traced = None;
+    for _ in 0..10 {
+        let parent_height = replica.read_state(read_state).await.unwrap();
+        cluster.wait_for_blocks(1, 10_000).await;
+        let child = traced.insert(replica.trace_block(parent_height + 1).await.unwrap());
+        if !child.0.block.externals.is_empty() {
+            break;
+        }
+    }
     cluster.set_traffic(Traffic::default());
     cluster.wait_for_blocks(3, 10_000).await;
-    let (entry, trace) = replica.trace_block(parent_height + 1).await.unwrap();
+    let (entry, trace) = traced.unwrap();
     let block = &entry.block;
     assert!(block.header.internal_count > 0 && !block.position.open_ranges.is_empty());
     write_sample("payments", &encode_payments(&block.externals));

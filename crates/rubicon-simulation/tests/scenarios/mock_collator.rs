@@ -1,43 +1,53 @@
 //! Stands in for both collators of `SOURCE`, and sends whatever a test chooses.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_consensus::Acknowledgement;
+use rubicon_consensus::{decode_tick_vote, test_messages::encode_header};
 use rubicon_engine::{BlockInputs, InboundQueue, Segment};
 use rubicon_ledger::{Action, Payments, PaymentsEngine, Recipient, SignedPayment, encode_payments};
-use rubicon_master::{CertifiedHeader, Committees, TIMING, VoteCollector};
 use rubicon_network::{Channel, Network};
 use rubicon_replica::protocol::{Proposal, QueueAnnouncement};
 use rubicon_simulation::Cluster;
-use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS, decode};
+use rubicon_types::{Hash, Header, NodeId, SecretKey, TICK_MS};
 
 use crate::{DESTINATION, SOURCE, get_header};
+
+/// How long after its tick a proposal is sent. The other shards' votes have been sent by then.
+const PROPOSAL_OFFSET_MS: u64 = 400;
+
+/// Each verifier with a block of `SOURCE` that its tick votes have listed.
+pub(crate) type Votes = BTreeSet<(NodeId, Hash)>;
 
 pub(crate) struct MockCollator<'a> {
     cluster: &'a Cluster,
     networks: BTreeMap<NodeId, Network>,
-    votes: Arc<Mutex<Vec<(NodeId, Acknowledgement)>>>,
+    votes: Arc<Mutex<Votes>>,
 }
 
 impl<'a> MockCollator<'a> {
     /// Replaces the collators of an idle cluster.
     pub(crate) async fn start(cluster: &'a Cluster) -> Self {
         cluster.wait_for_blocks(2, 10_000).await;
-        let votes = Arc::new(Mutex::new(Vec::new()));
-        let mut networks = BTreeMap::new();
-        for id in cluster.chain.list_collators(SOURCE) {
-            let (runtime, network) = cluster.start_process(id);
-            let (mut inbox, votes) = (network.register(Channel::Acknowledgement), votes.clone());
-            runtime.spawn("votes", async move {
-                while let Some((origin, bytes)) = inbox.recv().await {
-                    votes.lock().push((origin, decode(&bytes).unwrap()));
-                }
-            });
-            networks.insert(id, network);
-        }
+        let start_process = |id| (id, cluster.start_process(id).1);
+        let collators = cluster.chain.list_collators(SOURCE);
+        let networks = collators.into_iter().map(start_process).collect();
+        let votes = Arc::new(Mutex::new(Votes::new()));
+        let recorded_votes = votes.clone();
+        cluster.set_filter(move |delivery| {
+            if delivery.channel == Channel::Tick
+                && let Some(vote) = decode_tick_vote(&delivery.payload)
+            {
+                let blocks = vote
+                    .blocks
+                    .into_iter()
+                    .filter(|(shard, _)| *shard == SOURCE);
+                (recorded_votes.lock()).extend(blocks.map(|(_, hash)| (delivery.origin, hash)));
+            }
+            Some(delivery.payload)
+        });
         Self {
             cluster,
             networks,
@@ -47,6 +57,7 @@ impl<'a> MockCollator<'a> {
 
     /// Restarts the real collators.
     pub(crate) fn stop(self) {
+        self.cluster.clear_filter();
         self.networks
             .keys()
             .for_each(|id| self.cluster.start_node(*id));
@@ -65,12 +76,12 @@ impl<'a> MockCollator<'a> {
         self.cluster.sign_content(&content, key.unwrap_or(sender))
     }
 
-    /// Waits until the next tick's acknowledgements are due, and returns a proposal that lacks only its batch.
+    /// Waits until the next tick's other blocks are final, and returns a proposal that lacks only its batch.
     pub(crate) async fn create_proposal(&self) -> Proposal {
         let tick_ms = (self.cluster.runtime.now_ms() / TICK_MS + 1) * TICK_MS;
         self.cluster
             .runtime
-            .sleep_until_ms(tick_ms + TIMING.acknowledgement_delay_ms)
+            .sleep_until_ms(tick_ms + PROPOSAL_OFFSET_MS)
             .await;
         let parent = get_header(self.cluster, SOURCE);
         Proposal {
@@ -89,13 +100,13 @@ impl<'a> MockCollator<'a> {
         }
     }
 
-    /// Sends `proposal` with `payments` as the current owner, and returns the votes.
+    /// Sends `proposal` with `payments` as the current owner, and returns the new votes.
     pub(crate) async fn propose(
         &self,
         proposal: &Proposal,
         payments: &[SignedPayment],
         verifiers: &[NodeId],
-    ) -> Vec<(NodeId, Acknowledgement)> {
+    ) -> Votes {
         self.propose_as(
             self.cluster.get_owner(SOURCE),
             proposal,
@@ -111,8 +122,8 @@ impl<'a> MockCollator<'a> {
         proposal: &Proposal,
         payments: &[SignedPayment],
         verifiers: &[NodeId],
-    ) -> Vec<(NodeId, Acknowledgement)> {
-        let network = &self.networks[&sender];
+    ) -> Votes {
+        let (network, earlier_votes) = (&self.networks[&sender], self.votes.lock().clone());
         let batch = encode_payments(payments);
         let proposal = Proposal {
             batch_hashes: vec![Hash::of(&batch)],
@@ -135,7 +146,7 @@ impl<'a> MockCollator<'a> {
         );
 
         self.cluster.sleep_ms(100).await;
-        std::mem::take(&mut self.votes.lock())
+        &*self.votes.lock() - &earlier_votes
     }
 
     /// Builds the header of `proposal` on a copy of a verifier's state.
@@ -168,27 +179,15 @@ impl<'a> MockCollator<'a> {
             .header
     }
 
-    /// Aggregates `votes` into a certificate of `header`, if they suffice.
-    pub(crate) fn certify(
-        &self,
-        header: Header,
-        votes: &[(NodeId, Acknowledgement)],
-    ) -> Option<CertifiedHeader> {
-        let mut collector = VoteCollector::new(
-            &Committees::new(&self.cluster.chain.genesis.first_epoch()),
-            &header,
-        );
-        let add_vote = |(origin, message): &(NodeId, Acknowledgement)| {
-            collector.add(
-                self.cluster.chain.get_validator(*origin)?,
-                message.vote.clone(),
-            )
-        };
-        let certificate = votes.iter().find_map(add_vote)?;
-        Some(CertifiedHeader {
-            header,
-            certificate,
-            certified_at_ms: self.cluster.runtime.now_ms(),
-        })
+    /// Sends `header` to `verifiers` as the current owner.
+    pub(crate) fn submit_header(&self, header: &Header, verifiers: &[NodeId]) {
+        let network = &self.networks[&self.cluster.get_owner(SOURCE)];
+        for &verifier in verifiers {
+            network.send(
+                verifier,
+                Channel::Tick,
+                encode_header(header.clone()).into(),
+            );
+        }
     }
 }

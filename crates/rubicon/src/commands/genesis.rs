@@ -68,7 +68,7 @@ pub struct Arguments {
     /// Each shard's relative load, for spreading shards over hosts [default: equal; with --workload, estimated].
     #[arg(long, value_name = "W,W,...", value_delimiter = ',')]
     shard_weights: Vec<u64>,
-    /// The signatures of shard certificates [default: ed25519 for committees of up to 32, else bls].
+    /// The signatures of failover votes [default: ed25519 for committees of up to 32, else bls].
     #[arg(long, value_name = "ed25519|bls", value_parser = parse_vote_scheme)]
     vote_scheme: Option<VoteScheme>,
     /// The fee per transfer.

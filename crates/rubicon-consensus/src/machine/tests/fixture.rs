@@ -4,9 +4,8 @@ use std::{collections::VecDeque, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    CertifiedHeader, Committees, FinalMasterBlock, Finality, FinalityVerifier, MasterBlock,
-    MasterState, Proposal, QuorumCertificate, VoteCollector, VoteSigner, VoteSubject,
-    derive_validator_keys,
+    FinalMasterBlock, Finality, FinalityVerifier, MasterBlock, MasterState, Mempool, Proposal,
+    QuorumCertificate, TickVote, VoteSigner, VoteSubject, derive_validator_keys,
 };
 use rubicon_network::Channel;
 use rubicon_types::{
@@ -390,19 +389,9 @@ impl Fixture {
         }
     }
 
-    pub fn certify_header(&self, header: Header) -> CertifiedHeader {
-        let mut collector = VoteCollector::new(&Committees::new(&self.members.epoch), &header);
-        let add_vote =
-            |validator| collector.add(validator, self.create_signer(validator).sign(&header));
-        CertifiedHeader {
-            certificate: self
-                .list_validators()
-                .into_iter()
-                .find_map(add_vote)
-                .unwrap(),
-            certified_at_ms: header.chain_time_ms + 7,
-            header,
-        }
+    pub fn sign_tick_vote(&self, validator: u16, headers: &[Header]) -> TickVote {
+        let blocks = headers.iter().map(|header| (header.shard, header.hash()));
+        (self.create_signer(validator)).sign_tick_vote(validator, blocks.collect())
     }
 
     pub fn sign_vote(&self, validator: u16, subject: VoteSubject) -> Vote {
@@ -434,12 +423,25 @@ impl Fixture {
         time_ms: u64,
         headers: Vec<Header>,
     ) -> Checkpoint {
-        let headers = headers
-            .into_iter()
-            .map(|header| self.certify_header(header));
-        let config = &self.members.epoch.config;
-        let (block, state) =
-            (parent.build_block(config, time_ms, headers.collect(), Vec::new())).unwrap();
+        let (config, mut mempool) = (
+            &self.members.epoch.config,
+            Mempool::new(&self.members.genesis),
+        );
+        for validator in self.list_validators() {
+            let times_ms =
+                std::iter::repeat(headers.first().map_or(0, |header| header.chain_time_ms + 7));
+            mempool.insert_tick_vote(
+                config,
+                self.sign_tick_vote(validator, &headers),
+                times_ms,
+                u64::MAX,
+            );
+        }
+        for header in &headers {
+            mempool.insert_header(config, 0, header.clone(), 0);
+        }
+        let (block, state) = mempool.build_block(config, parent, time_ms);
+        assert_eq!(block.headers.len(), headers.len());
         let finality = Finality {
             descendants: Vec::new(),
             finalization: self

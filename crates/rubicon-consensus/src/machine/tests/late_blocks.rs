@@ -1,376 +1,206 @@
-//! Acknowledgements, standalone certificates and the inclusion duty.
+//! Cumulative votes, resends and support reports.
 
-use rubicon_master::{Certificate, CertifiedHeader, OwnerEvent, Readiness};
+use rubicon_master::{OwnerEvent, Readiness, SignerSet, SupportReport, TIMING};
 use rubicon_network::Channel;
-use rubicon_runtime::Priority;
 use rubicon_types::{Header, ShardId, TICK_MS};
 
 use super::fixture::{Fixture, Process, START_MS, derive_key};
 use crate::{
-    machine::{Action, Event, Reply},
-    message::{Acknowledgement, Submission},
+    machine::{Action, Event},
+    message::TickMessage,
 };
 
 impl Fixture {
-    pub fn take_certifications(&mut self) -> Vec<OwnerEvent> {
+    pub fn take_owner_events(&mut self) -> Vec<OwnerEvent> {
         self.take_actions(|action| match action {
-            Action::NotifyOwner(event @ OwnerEvent::Certified { .. }) => Some(*event),
+            Action::NotifyOwner(event) => Some(event.clone()),
             _ => None,
         })
     }
 
-    /// Delivers the vote of `signer` from `origin`, which stored the block `origin` ms after its tick.
-    fn receive_acknowledgement(&mut self, origin: u16, signer: u16, header: &Header) {
-        let message = Acknowledgement {
-            shard: header.shard,
-            block_hash: header.hash(),
-            stored_at_ms: header.chain_time_ms + u64::from(origin),
-            vote: self.create_signer(signer).sign(header),
+    /// Takes the supporters in each report.
+    fn take_reports(&mut self) -> Vec<Vec<usize>> {
+        let reports = self.take_messages::<SupportReport>(Channel::Support);
+        let list_supporters = |(recipients, report): (Vec<u16>, SupportReport)| {
+            assert_eq!(recipients, [self.get_collator(report.shard.index() % 2)]);
+            report.supporters.iter().collect()
         };
-        self.receive_message(Channel::Acknowledgement, origin, &message);
+        reports.into_iter().map(list_supporters).collect()
     }
 
-    /// Takes the recipients of each submission.
-    fn take_submissions(&mut self) -> Vec<Vec<u16>> {
-        let messages = self.take_messages::<Submission>(Channel::Submission);
-        messages
-            .into_iter()
-            .map(|(recipients, _)| recipients)
-            .collect()
+    fn count_signature_checks(&mut self) -> usize {
+        let counts = self.take_actions(|action| match action {
+            Action::ChargeSignatureChecks(count) => Some(*count),
+            _ => None,
+        });
+        counts.into_iter().sum()
     }
 
-    pub fn receive_certificates(&mut self, collator: usize, certificates: Vec<CertifiedHeader>) {
-        let (origin, message) = (
-            self.get_collator(collator),
-            Submission::Certificates(certificates),
-        );
-        self.receive_message(Channel::Submission, origin, &message);
-    }
-
-    fn receive_next_certificate(&mut self) {
-        self.receive_certificates(0, vec![self.certify_header(self.create_header(0))]);
-    }
-
-    /// Whether a proposal without any header is accepted now.
-    fn accepts_empty_block(&mut self, view: u64) -> bool {
-        self.verify_proposal(view, &self.create_block(view, &[]).block.block)
-            .1
+    /// Creates a chain of `count` headers of shard 0, one for each tick from the start.
+    fn create_chain(&self, count: usize) -> Vec<Header> {
+        let create_child = |parent: &Header| {
+            Some(Header {
+                height: parent.height + 1,
+                parent_hash: parent.hash(),
+                chain_time_ms: parent.chain_time_ms + TICK_MS,
+                ..parent.clone()
+            })
+        };
+        let headers = std::iter::successors(Some(self.create_header(0)), create_child);
+        headers.take(count).collect()
     }
 }
 
-/// A collator whose block of shard 0 gets a standalone certificate 400 ms after its tick.
-fn certify_late_block() -> Fixture {
-    let mut fixture = Fixture::new(Process::Collator, 4);
-    let header = fixture.create_header(0);
-    fixture.handle_event(Event::HeaderSubmitted(Box::new(header.clone())));
-    fixture.advance_to(400);
-    (0..3).for_each(|validator| fixture.receive_acknowledgement(validator, validator, &header));
-    fixture
-}
-
-#[test]
-fn block_is_acknowledged_400_ms_after_its_tick_unless_it_is_final() {
-    let mut fixture = Fixture::new(Process::Verifier, 4);
-    fixture.start_voter();
-    fixture.advance_to(100);
-    let late_header = fixture.create_header(1);
-    fixture.store_block(fixture.create_header(0));
-    fixture.store_block(late_header.clone());
-    fixture.commit_block(1, &[0]);
-    let take =
-        |fixture: &mut Fixture| fixture.take_messages::<Acknowledgement>(Channel::Acknowledgement);
-    let (elapsed_ms, messages) = fixture.wait_until(take);
-    let [(recipients, message)] = &messages[..] else {
-        panic!("{} acknowledgements were sent", messages.len());
-    };
-    assert_eq!(
-        (elapsed_ms, &recipients[..]),
-        (400, &[fixture.get_collator(1)][..])
-    );
-    assert_eq!(
-        (message.block_hash, message.stored_at_ms),
-        (late_header.hash(), START_MS + 100)
-    );
-    fixture.store_block(late_header);
-    assert_eq!(take(&mut fixture).len(), 1);
-}
-
-#[test]
-fn quorum_of_valid_acknowledgements_certifies_a_block_once() {
-    let mut fixture = Fixture::new(Process::Collator, 4);
-    let header = fixture.create_header(0);
-    fixture.advance_to(400);
-    fixture.receive_acknowledgement(0, 0, &header);
-    fixture.handle_event(Event::HeaderSubmitted(Box::new(header.clone())));
-    for (origin, signer) in [(0, 0), (1, 0), (2, 2), (fixture.get_collator(1), 3)] {
-        fixture.receive_acknowledgement(origin, signer, &header);
-    }
-    assert_eq!(fixture.take_certifications(), []);
-    fixture.receive_acknowledgement(3, 3, &header);
-    fixture.commit_block(1, &[0]);
-    let expected = OwnerEvent::Certified {
-        shard: ShardId(0),
+fn create_report(header: &Header) -> SupportReport {
+    SupportReport {
+        shard: header.shard,
         block_hash: header.hash(),
-        certified_at_ms: START_MS + 3,
-    };
-    assert_eq!(fixture.take_certifications(), [expected]);
-}
-
-#[test]
-fn header_that_is_repeated_during_a_job_loses_no_vote() {
-    let mut fixture = Fixture::new(Process::Collator, 4);
-    let header = fixture.create_header(0);
-    fixture.handle_event(Event::HeaderSubmitted(Box::new(header.clone())));
-    fixture.holds_jobs = true;
-    for (origin, signer) in [(0, 0), (1, 0), (2, 2), (3, 3)] {
-        fixture.receive_acknowledgement(origin, signer, &header);
+        supporters: SignerSet::new(7, 0..7),
+        certified_at_ms: Some(START_MS),
     }
-    fixture.handle_event(Event::HeaderSubmitted(Box::new(header)));
-    assert_eq!(fixture.run_jobs(), 1);
-    assert_eq!(fixture.take_certifications().len(), 1);
 }
 
 #[test]
-fn votes_for_a_replaced_block_certify_nothing() {
-    let mut fixture = Fixture::new(Process::Collator, 4);
-    let header = fixture.create_header(0);
-    fixture.handle_event(Event::HeaderSubmitted(Box::new(header.clone())));
-    fixture.holds_jobs = true;
-    (0..3).for_each(|validator| fixture.receive_acknowledgement(validator, validator, &header));
-    fixture.advance_to(TICK_MS);
+fn each_late_tick_takes_one_vote_that_keeps_the_storage_times() {
+    let mut fixture = Fixture::new(Process::Leader(3), 4);
+    fixture.start_voter();
+    let (headers, mut expected) = (fixture.create_chain(4), Vec::new());
+    for (tick, header) in (0..).zip(headers) {
+        fixture.advance_to(tick * TICK_MS + 10);
+        expected.push(((header.shard, header.hash()), START_MS + fixture.elapsed_ms));
+        expected.sort();
+        fixture.store_block(header);
+        let [(_, TickMessage::Vote { vote, stored_times })] =
+            &fixture.take_messages(Channel::Tick)[..]
+        else {
+            panic!("tick {tick} has not exactly one vote");
+        };
+        let blocks = vote.blocks.iter().copied().zip(stored_times.iter());
+        assert_eq!(Vec::from_iter(blocks), expected);
+    }
+}
+
+#[test]
+fn votes_and_all_undecided_headers_are_repeated_until_they_are_final() {
+    let mut collator = Fixture::new(Process::Collator, 4);
+    let mut verifier = Fixture::new(Process::Leader(3), 4);
+    let headers = collator.create_chain(2);
+    verifier.start_voter();
+    for header in &headers {
+        collator.handle_event(Event::HeaderSubmitted(Box::new(header.clone())));
+        verifier.store_block(header.clone());
+    }
+    for (mut fixture, expected) in [(collator, &[1, 1][..]), (verifier, &[2])] {
+        fixture.actions.clear();
+        for round in 1..3 {
+            let (elapsed_ms, messages) = fixture.wait_until(Fixture::take_tick_messages);
+            assert_eq!(elapsed_ms, round * TIMING.max_block_gap_ms);
+            assert_eq!(
+                Vec::from_iter(messages.iter().map(|message| message.1)),
+                expected
+            );
+        }
+        let block = fixture.create_block_at(&fixture.get_state(), 1, START_MS, headers.clone());
+        fixture.handle_event(Event::BlockAdopted(block));
+        fixture.advance_to(10 * TICK_MS);
+        assert_eq!(fixture.take_tick_messages(), []);
+    }
+}
+
+#[test]
+fn header_follows_the_proposals_while_finality_is_slow() {
+    let mut fixture = Fixture::new(Process::Collator, 7);
+    for view in [1, 2, 3, 4, 6] {
+        let leader = fixture.get_term_leader(view - 1);
+        fixture.receive_leader_proposal(leader, view, &fixture.create_block(view, &[]));
+    }
     fixture.handle_event(Event::HeaderSubmitted(Box::new(fixture.create_header(0))));
-    assert_eq!(fixture.run_jobs(), 1);
-    assert_eq!(fixture.take_certifications(), []);
-}
-
-#[test]
-fn certificate_goes_to_the_leader_at_the_next_tick_and_then_to_all_each_tick_until_final() {
-    let mut fixture = certify_late_block();
-    let expected = (TICK_MS, vec![vec![fixture.get_term_leader(0)]]);
-    assert_eq!(fixture.wait_until(Fixture::take_submissions), expected);
-    fixture.commit_block(1, &[]);
-    assert_eq!(fixture.take_submissions(), [[fixture.get_term_leader(1)]]);
-    for tick in [2, 3] {
-        let expected = (tick * TICK_MS, vec![fixture.list_validators()]);
-        assert_eq!(fixture.wait_until(Fixture::take_submissions), expected);
-    }
-    fixture.commit_block(2, &[0]);
-    fixture.advance_to(10 * TICK_MS);
-    assert!(fixture.take_submissions().is_empty());
-}
-
-#[test]
-fn certificate_goes_to_all_once_most_other_shards_have_a_final_block_of_its_tick() {
-    let mut fixture = certify_late_block();
-    assert!(fixture.take_submissions().is_empty());
-    fixture.commit_block(1, &[1, 2, 3]);
-    assert_eq!(fixture.take_submissions(), [fixture.list_validators()]);
-}
-
-#[test]
-fn validator_forwards_a_new_certificate_to_the_leader_and_again_to_the_next() {
-    let mut fixture = Fixture::start_voting(2);
-    fixture.receive_next_certificate();
-    fixture.receive_next_certificate();
-    fixture.commit_block(1, &[]);
     assert_eq!(
-        fixture.take_submissions(),
-        [0, 1].map(|term| [fixture.get_term_leader(term)])
+        fixture.take_tick_messages()[0].0[0],
+        fixture.get_term_leader(4)
     );
 }
 
 #[test]
-fn validator_of_a_large_set_forwards_and_requires_only_some_shards_at_a_time() {
-    for (included_count, expected) in [(2, true), (1, false)] {
-        let mut fixture = Fixture::start_voting_among(2, 256);
-        let take_shards = |fixture: &mut Fixture| {
-            let messages = fixture.take_messages(Channel::Submission).into_iter();
-            let certificates = messages.flat_map(|(_, submission)| match submission {
-                Submission::Certificates(certificates) => certificates,
-                Submission::Readiness(_) => Vec::new(),
-            });
-            Vec::from_iter(certificates.map(|certified| certified.header.shard.index()))
-        };
-        let certificates = (0..4).map(|shard| fixture.certify_header(fixture.create_header(shard)));
-        fixture.receive_certificates(0, certificates.collect());
-        let forwarded = take_shards(&mut fixture);
-        assert_eq!(forwarded.len(), 2);
-        fixture.advance_to(TICK_MS);
-        let block = fixture.create_block(1, &forwarded[..included_count]);
-        assert_eq!(fixture.verify_proposal(1, &block.block.block).1, expected);
-        fixture.handle_event(Event::BlockAdopted(block));
-        let replacements = take_shards(&mut fixture);
-        assert_eq!(replacements.len(), 2);
-        assert!((replacements.iter()).all(|shard| !forwarded[..included_count].contains(shard)));
+fn repeated_vote_is_not_verified_again() {
+    let mut fixture = Fixture::start_voting(0);
+    let headers = fixture.create_chain(2);
+    for (header_count, expected) in [(1, 3), (1, 0), (2, 3), (2, 0)] {
+        fixture.receive_tick_votes(&[0, 1, 2], &headers[..header_count]);
+        assert_eq!(fixture.count_signature_checks(), expected);
     }
 }
 
 #[test]
-fn submissions_wait_in_their_queue_while_a_batch_is_verified() {
+fn support_is_reported_400_ms_after_the_tick_unless_the_block_is_final() {
     let mut fixture = Fixture::start_voting(1);
+    let headers = [0, 1].map(|shard| fixture.create_header(shard));
+    fixture.receive_headers(&headers);
+    fixture.receive_tick_votes(&[0, 1, 3], &headers);
+    fixture.commit_block(1, &[0]);
+    assert_eq!(
+        fixture.wait_until(Fixture::take_reports),
+        (400, vec![vec![0, 1, 3]])
+    );
+    fixture.receive_tick_votes(&[2], &headers);
+    fixture.advance_to(2 * TICK_MS);
+    assert!(fixture.take_reports().is_empty());
+    fixture.receive_headers(&headers[1..]);
+    assert_eq!(fixture.take_reports(), [[0, 1, 2, 3]]);
+}
+
+#[test]
+fn growing_support_is_reported_every_200_ms_and_a_quorum_at_once() {
+    let mut fixture = Fixture::start_voting_among(1, 7);
+    let headers = fixture.create_chain(1);
+    fixture.receive_headers(&headers);
+    assert_eq!(
+        fixture.wait_until(Fixture::take_reports),
+        (400, vec![vec![]])
+    );
+    fixture.receive_tick_votes(&[0, 1], &headers);
+    assert_eq!(
+        fixture.wait_until(Fixture::take_reports),
+        (600, vec![vec![0, 1]])
+    );
+    fixture.receive_tick_votes(&[2, 3, 4], &headers);
+    assert_eq!(fixture.take_reports(), [[0, 1, 2, 3, 4]]);
+}
+
+#[test]
+fn owner_hears_only_validators_that_were_sent_the_header_and_keeps_sending_it() {
+    let mut fixture = Fixture::new(Process::Collator, 7);
+    let headers = fixture.create_chain(2);
+    fixture.handle_event(Event::HeaderSubmitted(Box::new(headers[0].clone())));
+    let recipients = fixture.take_tick_messages().remove(0).0;
+    for validator in fixture.list_validators() {
+        for header in &headers {
+            fixture.receive_message(Channel::Support, validator, &create_report(header));
+        }
+    }
+    let expected = OwnerEvent::Supported(create_report(&headers[0]));
+    assert_eq!(
+        fixture.take_owner_events(),
+        vec![expected; recipients.len()]
+    );
+    assert_eq!(
+        fixture.wait_until(Fixture::take_tick_messages).1,
+        [(recipients, 1)]
+    );
+}
+
+#[test]
+fn statements_wait_in_their_queue_while_one_is_verified_and_an_invalid_one_mutes_its_origin() {
+    let mut fixture = Fixture::start_voting(1);
+    let (origin, key) = (fixture.get_collator(0), derive_key(fixture.get_collator(1)));
+    let epoch_id = fixture.members.epoch.id;
+    let sign = |collator| Readiness::sign(&epoch_id, &key, collator, ShardId(0), 0, 0, 0);
     fixture.holds_jobs = true;
-    fixture.receive_next_certificate();
+    fixture.receive_message(Channel::Submission, origin, &sign(0));
     assert!(!fixture.machine.is_reading(Channel::Submission));
     assert!(fixture.machine.is_reading(Channel::Consensus));
     fixture.run_jobs();
-    assert!(fixture.machine.is_reading(Channel::Submission));
-}
-
-#[test]
-fn only_the_leader_verifies_certificates_ahead_of_shard_work() {
-    for (term, expected) in [(0, Priority::Consensus), (1, Priority::Critical)] {
-        let mut fixture = Fixture::start_voting(term);
-        fixture.holds_jobs = true;
-        fixture.receive_next_certificate();
-        let priorities = fixture.actions.iter().filter_map(|action| match action {
-            Action::Compute(priority, _) => Some(*priority),
-            _ => None,
-        });
-        assert_eq!(Vec::from_iter(priorities), [expected]);
-    }
-}
-
-#[test]
-fn submission_that_no_honest_collator_sends_mutes_its_origin() {
-    let mut fixture = Fixture::start_voting(1);
-    let (valid, origin) = (
-        fixture.certify_header(fixture.create_header(0)),
-        fixture.get_collator(0),
-    );
-    let mut forged = valid.clone();
-    if let Certificate::Ed25519 { signatures, .. } = &mut forged.certificate {
-        signatures[0].0[0] ^= 1;
-    }
-    fixture.receive_certificates(0, vec![forged]);
-    fixture.receive_certificates(0, vec![valid; Submission::MAX_CERTIFICATES + 1]);
-    let key = derive_key(fixture.get_collator(1));
-    for collator in [0, 1] {
-        let readiness = Readiness::sign(
-            &fixture.members.epoch.id,
-            &key,
-            collator,
-            ShardId(0),
-            0,
-            0,
-            0,
-        );
-        fixture.receive_message(
-            Channel::Submission,
-            origin,
-            &Submission::Readiness(readiness),
-        );
-    }
-    assert_eq!(fixture.take_mutes(), [(Channel::Submission, origin); 4]);
-    assert!(fixture.take_submissions().is_empty());
-}
-
-#[test]
-fn proposal_that_omits_a_certificate_is_refused_after_a_tick_plus_the_slack() {
-    for (round_trip_ms, held_ms, expected) in [
-        (0, 599, true),
-        (0, 600, false),
-        (10, 679, true),
-        (10, 680, false),
-    ] {
-        let mut fixture = Fixture::start_voting(1);
-        fixture.answer_probes(&[(fixture.get_term_leader(2), Some(round_trip_ms))]);
-        fixture.receive_next_certificate();
-        fixture.advance_to(held_ms);
-        assert_eq!(
-            fixture.accepts_empty_block(1),
-            expected,
-            "held for {held_ms} ms"
-        );
-    }
-}
-
-#[test]
-fn inclusion_duty_starts_again_for_a_new_leader() {
-    for (supplied_ms, expected) in [(599, true), (600, false)] {
-        let mut fixture = Fixture::start_voting(2);
-        fixture.receive_next_certificate();
-        fixture.advance_to(TICK_MS);
-        fixture.commit_block(1, &[]);
-        fixture.advance_to(TICK_MS + supplied_ms);
-        assert_eq!(fixture.accepts_empty_block(2), expected);
-    }
-}
-
-#[test]
-fn failover_is_awaited_on_the_local_clock_and_refused_100_ms_after_a_certificate() {
-    let verify_failover = |certified_before_ms: Option<u64>| {
-        let mut fixture = Fixture::start_voting(1);
-        // Shard 0 stops after ten ticks. The block that replaces its owner is proposed early.
-        let (view, block) = (1..32)
-            .find_map(|view| {
-                let (parent, elapsed_ms) = (fixture.get_state(), (view - 1) * TICK_MS);
-                let create_header = |shard| Header {
-                    chain_time_ms: START_MS + elapsed_ms,
-                    ..fixture.create_header(shard)
-                };
-                let headers = (usize::from(view > 10)..4).map(create_header).collect();
-                let block = fixture.create_block_at(&parent, view, START_MS + elapsed_ms, headers);
-                if block.state.shards[0].term > 0 {
-                    return Some((view, block));
-                }
-                fixture.handle_event(Event::BlockAdopted(block));
-                None
-            })
-            .unwrap();
-        let timeout_at_ms = fixture
-            .get_state()
-            .find_timeout_time_ms(ShardId(0), &block.state);
-        let timeout_ms = timeout_at_ms.unwrap() - START_MS;
-        fixture.advance_to(timeout_ms - 500);
-        fixture.request_verification(view, &block.block.block);
-        if let Some(certified_before_ms) = certified_before_ms {
-            fixture.advance_to(timeout_ms - certified_before_ms);
-            fixture.receive_next_certificate();
-        }
-        let (elapsed_ms, replies) = fixture.wait_until(Fixture::take_replies);
-        assert_eq!(elapsed_ms, timeout_ms);
-        replies[0]
-    };
-    let expected = [true, true, false].map(Reply::Verdict);
-    assert_eq!([None, Some(99), Some(100)].map(verify_failover), expected);
-}
-
-#[test]
-fn withheld_certificate_does_not_end_an_honest_term() {
-    // Each of 256 validators forwards two shards at a time.
-    let mut fixture = Fixture::start_voting_among(1, 256);
-    // Shard 0 stops after ten ticks, until a block replaces its owner.
-    let (view, block, headers) = (1..32)
-        .find_map(|view| {
-            let (parent, time_ms) = (fixture.get_state(), START_MS + (view - 1) * TICK_MS);
-            let create_header = |shard| Header {
-                chain_time_ms: time_ms,
-                ..fixture.create_header(shard)
-            };
-            let headers = Vec::from_iter((usize::from(view > 10)..4).map(create_header));
-            let block = fixture.create_block_at(&parent, view, time_ms, headers.clone());
-            if block.state.shards[0].term > 0 {
-                return Some((view, block, headers));
-            }
-            fixture.handle_event(Event::BlockAdopted(block));
-            None
-        })
-        .unwrap();
-    let timeout_at_ms = (fixture.get_state()).find_timeout_time_ms(ShardId(0), &block.state);
-    fixture.advance_to(timeout_at_ms.unwrap() - START_MS - 200);
-    for header in headers.into_iter().chain([fixture.create_header(0)]) {
-        fixture.receive_certificates(0, vec![fixture.certify_header(header)]);
-    }
-    fixture.request_verification(view, &block.block.block);
-    let (_, replies) = fixture.wait_until(Fixture::take_replies);
-    let submissions = fixture.take_messages::<Submission>(Channel::Submission);
-    let is_forwarded = submissions.iter().any(|(_, submission)| {
-        matches!(submission, Submission::Certificates(certificates)
-            if certificates.iter().any(|certified| certified.header.shard == ShardId(0)))
-    });
-    assert!(!submissions.is_empty());
-    assert!(
-        is_forwarded || replies[0] == Reply::Verdict(true),
-        "an honest leader is refused for a certificate that it was never sent"
-    );
+    fixture.receive_message(Channel::Submission, origin, &sign(1));
+    fixture.receive_message(Channel::Submission, origin, &0u8);
+    assert_eq!(fixture.take_mutes(), [(Channel::Submission, origin); 3]);
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use rubicon_master::{
-    Certificate, Finality, MasterBlock, Mempool, OwnerEvent, Proposal, TickVote,
+    Finality, MasterBlock, Mempool, OwnerEvent, Proposal, TIMING, TickVote,
     VoteSubject::{Finalize, Notarize},
 };
 use rubicon_network::Channel;
@@ -12,7 +12,7 @@ use rubicon_types::{Address, Header, NodeId, OpenRange, QueueKey, ShardId, TICK_
 use super::fixture::{CALL, Fixture, Process, SHARD_COUNT, START_MS, create_proposal};
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, Event, JournalRecord, Reply},
-    message::{ConsensusMessage, LeaderMessage, StoredBlockReport, TickMessage},
+    message::{ConsensusMessage, LeaderMessage, StoredBlockReport, StoredTimes, TickMessage},
 };
 
 impl Fixture {
@@ -22,8 +22,7 @@ impl Fixture {
     }
 
     pub fn store_block(&mut self, header: Header) {
-        let owner = NodeId(self.get_collator(header.shard.index() % 2));
-        self.handle_event(Event::BlockStored(Box::new(header), owner));
+        self.handle_event(Event::BlockStored(Box::new(header)));
     }
 
     pub fn store_blocks(&mut self, shards: &[usize]) {
@@ -44,12 +43,6 @@ impl Fixture {
             .collect()
     }
 
-    fn sign_tick_vote(&self, validator: u16, headers: &[Header]) -> TickVote {
-        let blocks = headers.iter().map(|header| (header.shard, header.hash()));
-        self.create_signer(validator)
-            .sign_tick_vote(validator, blocks.collect())
-    }
-
     fn receive_report(&mut self, origin: u16, signer: u16, shard: usize) {
         let header = self.create_header(shard);
         let signature = (self.sign_tick_vote(signer, std::slice::from_ref(&header))).signature;
@@ -66,7 +59,7 @@ impl Fixture {
         }
     }
 
-    fn receive_tick_votes(&mut self, validators: &[u16], headers: &[Header]) {
+    pub fn receive_tick_votes(&mut self, validators: &[u16], headers: &[Header]) {
         let create_message = |&validator| {
             (
                 validator,
@@ -76,7 +69,7 @@ impl Fixture {
         self.receive_tick_messages(validators.iter().map(create_message).collect());
     }
 
-    fn receive_headers(&mut self, headers: &[Header]) {
+    pub fn receive_headers(&mut self, headers: &[Header]) {
         let create_message = |header: &Header| {
             let owner = self.get_collator(header.shard.index() % 2);
             (owner, TickMessage::Header(Box::new(header.clone())))
@@ -105,7 +98,7 @@ impl Fixture {
         proposal
     }
 
-    fn take_proposed_block(&mut self) -> Arc<MasterBlock> {
+    pub fn take_proposed_block(&mut self) -> Arc<MasterBlock> {
         match self.take_messages(Channel::Leader).pop() {
             Some((_, LeaderMessage::Proposal(_, block))) => block,
             _ => panic!("the collators have not been sent a proposal"),
@@ -123,7 +116,7 @@ impl Fixture {
 fn wrap_vote(vote: TickVote) -> TickMessage {
     TickMessage::Vote {
         vote,
-        voted_at_ms: 0,
+        stored_times: StoredTimes::default(),
     }
 }
 
@@ -171,7 +164,7 @@ fn verifier_votes_once_it_has_stored_every_running_shard() {
     fixture.store_blocks(&[3]);
     assert_eq!(
         fixture.take_tick_messages(),
-        [(vec![fixture.get_term_leader(1)], 4)]
+        [([1, 2].map(|term| fixture.get_term_leader(term)).into(), 4)]
     );
 }
 
@@ -216,7 +209,7 @@ fn one_vote_lists_the_blocks_of_all_processes_of_a_validator() {
     fixture.receive_report(SECOND_PROCESS, 0, 3);
     assert_eq!(
         fixture.take_tick_messages(),
-        [(vec![fixture.get_term_leader(1)], 4)]
+        [([1, 2].map(|term| fixture.get_term_leader(term)).into(), 4)]
     );
 }
 
@@ -245,23 +238,29 @@ fn no_block_waits_over_150_ms_for_its_vote() {
 }
 
 #[test]
-fn votes_and_headers_go_to_the_successor_of_an_unreachable_leader_and_to_each_new_one() {
-    let mut collator = Fixture::new(Process::Collator, 4);
+fn votes_and_headers_go_to_the_next_leader_at_once_and_to_its_successor_unless_they_become_final() {
+    let mut collator = Fixture::new(Process::Collator, 7);
     collator.handle_event(Event::HeaderSubmitted(Box::new(collator.create_header(0))));
-    let mut verifier = Fixture::new(Process::Leader(3), 4);
+    let mut verifier = Fixture::new(Process::Leader(6), 7);
     verifier.start_voter();
     verifier.store_blocks(&[0]);
     for mut fixture in [collator, verifier] {
-        let [first, second, third, fourth] = [0, 1, 2, 3].map(|term| fixture.get_term_leader(term));
-        assert_eq!(fixture.take_tick_messages(), [(vec![first], 1)]);
-        fixture.set_unreachable(&[first, second]);
-        assert_eq!(fixture.take_tick_messages(), [(vec![third], 1)]);
-        fixture.set_unreachable(&[]);
-        fixture.commit_block(1, &[]);
-        assert_eq!(fixture.take_tick_messages(), [(vec![second], 1)]);
-        fixture.commit_block(3, &[]);
-        assert_eq!(fixture.take_tick_messages(), [(vec![fourth], 1)]);
-        fixture.commit_block(4, &[0]);
+        let delay_ms = TIMING.parent_finality_timeout_ms
+            + fixture.machine.context.round_trip.get_allowance_ms(1);
+        let leaders = Vec::from_iter((0..7).map(|term| fixture.get_term_leader(term)));
+        assert_eq!(fixture.take_tick_messages()[0].0[..2], leaders[..2]);
+        let start_ms = fixture.elapsed_ms;
+        fixture.set_unreachable(&leaders[..3]);
+        assert_eq!(fixture.take_tick_messages(), [(vec![leaders[3]], 1)]);
+        let (elapsed_ms, messages) = fixture.wait_until(Fixture::take_tick_messages);
+        assert_eq!(
+            (elapsed_ms - start_ms, messages),
+            (delay_ms, vec![(vec![leaders[4]], 1)])
+        );
+        fixture.commit_block(4, &[]);
+        assert_eq!(fixture.take_tick_messages(), []);
+        fixture.commit_block(5, &[0]);
+        fixture.advance_to(10 * TICK_MS);
         assert_eq!(fixture.take_tick_messages(), []);
     }
 }
@@ -275,12 +274,12 @@ fn owner_learns_that_its_block_is_final_but_not_that_another_is() {
         fixture.handle_event(Event::HeaderSubmitted(Box::new(header)));
     }
     fixture.commit_block(1, &[0, 2]);
-    let expected = OwnerEvent::Certified {
+    let expected = OwnerEvent::Finalized {
         shard: ShardId(0),
         block_hash: winner.hash(),
         certified_at_ms: START_MS + 7,
     };
-    assert_eq!(fixture.take_certifications(), [expected]);
+    assert_eq!(fixture.take_owner_events(), [expected]);
 }
 
 #[test]
@@ -321,7 +320,7 @@ fn validator_without_a_vote_for_most_of_a_block_is_late() {
     );
     for (validator, block_count) in [(0, 4), (1, 1), (2, 2)] {
         let vote = fixture.sign_tick_vote(validator, &headers[..block_count]);
-        mempool.insert_tick_vote(config, vote, 0, 0);
+        mempool.insert_tick_vote(config, vote, [], 0);
     }
     for (shards, expected) in [(&[0, 1, 2, 3][..], &[1, 3][..]), (&[3], &[])] {
         let block = fixture.create_block(2, shards).block;
@@ -361,7 +360,7 @@ fn invalid_or_replayed_tick_vote_mutes_its_origin_and_spoils_no_batch() {
     fixture.notarize_own_block(2);
     let block = fixture.take_proposed_block();
     assert_eq!(
-        Vec::from_iter(block.headers[0].certificate.signers().iter()),
+        Vec::from_iter(block.headers[0].signers.iter()),
         [0, 1, 2, 3, 4]
     );
 }
@@ -440,11 +439,7 @@ fn voter_refuses_a_block_that_does_not_apply_or_has_an_invalid_signature() {
     let corruptions: [fn(&mut MasterBlock); 3] = [
         |_| {},
         |block| block.state_hash.0[0] ^= 1,
-        |block| {
-            if let Certificate::Ed25519 { signatures, .. } = &mut block.headers[0].certificate {
-                signatures[0].0[0] ^= 1;
-            }
-        },
+        |block| block.tick_votes.votes[0].signature.0[0] ^= 1,
     ];
     let verdicts = corruptions.map(|corrupt| {
         let mut fixture = Fixture::start_voting(1);
@@ -456,15 +451,10 @@ fn voter_refuses_a_block_that_does_not_apply_or_has_an_invalid_signature() {
 }
 
 #[test]
-fn voter_accepts_a_block_only_after_every_signature_check() {
+fn voter_accepts_a_block_only_after_its_signature_check() {
     let mut fixture = Fixture::start_voting(1);
     fixture.holds_jobs = true;
     fixture.request_verification(1, &fixture.create_block(1, &[0]).block.block);
-    let index = (fixture.actions.iter()).position(|action| matches!(action, Action::Compute(..)));
-    let Action::Compute(_, first_job) = fixture.actions.remove(index.unwrap()) else {
-        unreachable!("the action at index is a job");
-    };
-    fixture.handle_event(first_job());
     assert_eq!(fixture.take_replies(), []);
     assert_eq!(fixture.run_jobs(), 1);
     assert_eq!(fixture.take_replies(), [Reply::Verdict(true)]);

@@ -12,7 +12,7 @@ use rubicon_types::ShardId;
 use super::fixture::{Fixture, Process, START_MS, derive_key};
 use crate::{
     machine::{Action, ConsensusEvent, Event},
-    message::{Checkpoint, ConsensusMessage, LeaderMessage, Submission},
+    message::{Checkpoint, ConsensusMessage, LeaderMessage},
 };
 
 const VALIDATOR_COUNT: u16 = 9;
@@ -40,7 +40,7 @@ impl Fixture {
         sites
     }
 
-    fn receive_leader_proposal(&mut self, origin: u16, view: u64, block: &Checkpoint) {
+    pub fn receive_leader_proposal(&mut self, origin: u16, view: u64, block: &Checkpoint) {
         let message = LeaderMessage::Proposal(view, Arc::new(block.block.block.clone()));
         self.receive_message(Channel::Leader, origin, &message);
     }
@@ -196,8 +196,8 @@ fn only_a_valid_nullification_makes_a_collator_resend_to_the_new_leader_and_take
     fixture.receive_leader_certificate(1, Nullify(view - 1), false);
     assert_eq!(fixture.take_tick_messages(), [(vec![leader], 1)]);
     assert_eq!(
-        fixture.take_messages::<Submission>(Channel::Submission)[0].0,
-        [leader]
+        fixture.take_messages::<Readiness>(Channel::Submission)[0].0[0],
+        leader
     );
     fixture.receive_leader_proposal(leader, view, &fixture.create_block(view, &[]));
     assert_eq!(fixture.take_proposed_heights(), [1]);

@@ -7,7 +7,7 @@
 //! | Module | Decides |
 //! |---|---|
 //! | `intake`, `tick_intake`, `statement_intake` | What enters the mempool |
-//! | `forwarder` | Which certificates the leader is sent |
+//! | `reporter` | When an owner is told the support of its block |
 //! | `proposer` | When the leader builds a block |
 //! | `verification` | Which proposals a validator accepts |
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
@@ -16,14 +16,13 @@
 //! | `pacemaker`, `disk_allowance`, `prober` | When a leader is abandoned |
 
 mod disk_allowance;
-mod forwarder;
 mod intake;
 mod outbox;
 mod pacemaker;
 mod prober;
 mod proposals;
 mod proposer;
-mod shard_certificates;
+mod reporter;
 mod statement_intake;
 mod tick_intake;
 mod verification;
@@ -110,7 +109,7 @@ impl Validator {
                 self.statement_intake
                     .handle_message(context, &self.intake.mempool, origin, payload)
             }
-            Channel::Submission => self.intake.handle_submission(context, origin, payload),
+            Channel::Submission => self.intake.handle_readiness(context, origin, payload),
             Channel::ConfigChange => self.intake.handle_config_change(context, payload),
             _ => {}
         }
@@ -199,9 +198,6 @@ impl Validator {
                     verification.handle_job_result(result);
                 }
             }
-            ConsensusEvent::CertificatesChecked(valid) => {
-                self.intake.handle_valid_certificates(context, valid)
-            }
             ConsensusEvent::ReadinessChecked(origin, readiness) => {
                 self.intake
                     .handle_checked_readiness(context, origin, readiness);
@@ -267,17 +263,18 @@ impl Validator {
     }
 
     pub fn make_decisions(&mut self, context: &mut Context) {
-        self.intake.make_decisions(context);
+        self.intake.prune_mempool(context);
         self.tick_intake.verify_batch(context, &mut self.intake);
         self.statement_intake.verify_batch(context);
         self.answer_calls(context);
+        (self.tick_intake.reporter).send_reports(context, &self.intake.mempool);
         self.voting.proposals.fetch_missing_blocks(context);
         self.voting.make_decisions(context);
         (self.voting.outbox).send_durable_votes(context, &self.intake.mempool);
     }
 
     fn answer_calls(&mut self, context: &mut Context) {
-        let (intake, voting) = (&mut self.intake, &mut self.voting);
+        let (intake, voting) = (&self.intake, &mut self.voting);
         self.calls.retain(|&id, call| {
             let reply = match call {
                 Call::Proposal(_) if !voting.is_voting() => None,

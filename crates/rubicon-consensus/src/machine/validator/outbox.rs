@@ -9,7 +9,7 @@ use std::{
 use bytes::Bytes;
 use rubicon_master::{CompactBlock, MasterBlock, Mempool, QuorumCertificate, VoteSubject};
 use rubicon_network::Channel;
-use rubicon_types::{MonotonicMs, NodeId, ShardSet, encode};
+use rubicon_types::{MonotonicMs, NodeId, encode};
 
 use crate::{
     machine::{
@@ -183,16 +183,16 @@ fn send_compact_proposals(
     block: &MasterBlock,
     collectors: &[u16],
 ) {
-    let mut recipients_by_shards: BTreeMap<u64, Vec<_>> = BTreeMap::new();
-    for (validator, &recipient) in (0..).zip(&context.members.validator_nodes) {
-        let known_shards = mempool.list_voted_shards(validator, &block.tick_votes.default_hashes);
+    let mut recipients_by_headers: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (validator, known_indexes) in mempool.list_voted_headers(block) {
         // Omitting under half of the headers gains too little to encode the block again.
-        if known_shards.len() * 2 > block.headers.len() {
-            (recipients_by_shards.entry(known_shards.0).or_default()).push(recipient);
+        if known_indexes.iter().count() * 2 > block.headers.len() {
+            let recipient = context.members.get_node(validator);
+            (recipients_by_headers.entry(known_indexes).or_default()).push(recipient);
         }
     }
-    for (known_shards, recipients) in recipients_by_shards {
-        let block = Box::new(CompactBlock::new(block, ShardSet(known_shards)));
+    for (known_indexes, recipients) in recipients_by_headers {
+        let block = Box::new(CompactBlock::new(block, &known_indexes));
         let payload = Bytes::from(encode(&ConsensusMessage::CompactProposal(
             vote,
             block,

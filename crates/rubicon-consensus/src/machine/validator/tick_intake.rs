@@ -8,10 +8,10 @@ use rubicon_master::{Mempool, TickVote};
 use rubicon_network::Channel;
 use rubicon_types::{MonotonicMs, NodeId, Role, decode};
 
-use super::intake::Intake;
+use super::{intake::Intake, reporter::Reporter};
 use crate::{
     machine::{action::Action, context::Context},
-    message::TickMessage,
+    message::{StoredTimes, TickMessage},
 };
 
 /// A full batch occupies the machine for about a millisecond.
@@ -23,8 +23,9 @@ const BATCH_INTERVAL_MS: u64 = 1;
 
 #[derive(Default)]
 pub(super) struct TickIntake {
-    /// The unverified votes, each with its origin and `voted_at_ms`.
-    votes: Vec<(NodeId, TickVote, u64)>,
+    /// The unverified votes, each with its origin.
+    votes: Vec<(NodeId, TickVote, StoredTimes)>,
+    pub reporter: Reporter,
     /// The number of messages since the last batch, headers included.
     message_count: usize,
     /// When the next batch may be read, on the monotonic clock.
@@ -47,12 +48,23 @@ impl TickIntake {
         match (decode(payload).ok(), context.members.get_role(origin)) {
             // Another process could replay an old vote, which would replace the current one.
             (
-                Some(TickMessage::Vote { vote, voted_at_ms }),
+                Some(TickMessage::Vote { vote, stored_times }),
                 Some(Role::Verifier { validator, .. }),
-            ) if validator == vote.validator => self.votes.push((origin, vote, voted_at_ms)),
+            ) if validator == vote.validator => {
+                let has_earlier_vote =
+                    (self.votes.iter()).any(|(_, held, _)| held.validator == validator);
+                if has_earlier_vote || mempool.needs_tick_vote(&vote) {
+                    self.votes.push((origin, vote, stored_times));
+                }
+            }
             (Some(TickMessage::Header(header)), Some(Role::Collator { index })) => {
-                let config = &context.members.epoch.config;
-                mempool.insert_header(config, index, *header, context.now.chain_ms);
+                let (config, tick_ms) = (&context.members.epoch.config, header.chain_time_ms);
+                if let Some(block) =
+                    mempool.insert_header(config, index, *header, context.now.chain_ms)
+                {
+                    self.reporter
+                        .handle_header(context, (origin, index), block, tick_ms);
+                }
             }
             _ => context.mute(Channel::Tick, origin, "invalid tick message"),
         }
@@ -82,8 +94,8 @@ impl TickIntake {
             });
         }
         let (config, now_ms) = (&context.members.epoch.config, context.now.chain_ms);
-        for (_, vote, voted_at_ms) in votes.drain(..) {
-            (intake.mempool).insert_tick_vote(config, vote, voted_at_ms, now_ms);
+        for (_, vote, stored_times) in votes.drain(..) {
+            (intake.mempool).insert_tick_vote(config, vote, stored_times.iter(), now_ms);
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::{
 #[test]
 #[should_panic(expected = "a verifier that is 60 blocks behind stalls its shard")]
 fn needed_verifier_catches_up_within_five_seconds() {
-    for seed in 1..=3 {
+    for seed in 1..=10 {
         run_scenario(seed, ChainParameters::default(), async |cluster| {
             warm_up(cluster, Traffic::default()).await;
             set_round_trip(cluster, 450);
@@ -96,15 +96,19 @@ fn blocks_resume_within_five_seconds_with_slow_syncs() {
     });
 }
 
-/// storage-5: the leader keeps the votes for only the last four attempts of a shard. With rotation, each
-/// leader receives few enough of them.
+/// storage-5: a vote lists only four attempts of a shard, so the slow verifier's must be among them.
 #[test]
+#[should_panic(expected = "with syncs of 8 s in its committee, the shard has stopped")]
 fn shard_advances_with_syncs_of_eight_seconds_in_its_committee() {
+    (1..=12).for_each(delay_syncs_of_a_needed_verifier);
+}
+
+fn delay_syncs_of_a_needed_verifier(seed: u64) {
     let parameters = ChainParameters {
         validator_count: 7,
         ..ChainParameters::default()
     };
-    run_scenario(1, parameters, async |cluster| {
+    run_scenario(seed, parameters, async |cluster| {
         warm_up(cluster, Traffic::default()).await;
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         cluster.kill_node(verifiers[0]);
