@@ -65,18 +65,6 @@ impl Demand<'_> {
             Self::Bulk(_) => RequestClass::Bulk,
         }
     }
-
-    fn get_transfer_allowance_ms(self) -> u64 {
-        let Self::Bulk(reservation) = self else {
-            return 0;
-        };
-        (reservation.fetcher.link.lock()).compute_transfer_allowance_ms(reservation.queued_bytes)
-    }
-
-    /// The timeout of a request that is sent now.
-    pub fn get_timeout(self) -> Duration {
-        REQUEST_TIMEOUT + Duration::from_millis(2 * self.get_transfer_allowance_ms())
-    }
 }
 
 /// A share of the process's download window. Dropping it frees the share.
@@ -203,12 +191,27 @@ impl Fetcher {
         (self.peers.lock()).choose_provider(self.runtime.monotonic_ms(), providers)
     }
 
+    /// A response waits for the bulk bytes in flight. For a live one, a hedge can overtake them.
+    fn get_transfer_allowance_ms(&self, demand: Demand<'_>) -> u64 {
+        let queued_bytes = match demand {
+            Demand::Live => return 0,
+            Demand::Stored => 0,
+            Demand::Bulk(reservation) => reservation.queued_bytes,
+        };
+        self.link.lock().compute_transfer_allowance_ms(queued_bytes)
+    }
+
+    /// The timeout of a request that is sent now.
+    pub fn get_timeout(&self, demand: Demand<'_>) -> Duration {
+        REQUEST_TIMEOUT + Duration::from_millis(2 * self.get_transfer_allowance_ms(demand))
+    }
+
     /// The time after which a request to `peer` is overdue.
     pub fn get_hedge_delay(&self, peer: NodeId, demand: Demand<'_>) -> Duration {
         let (class, now_ms) = (demand.get_class(), self.runtime.monotonic_ms());
         let provider = self.describe_peer(&self.network.get_topology(), peer, class);
         let delay_ms = (self.peers.lock()).compute_hedge_delay_ms(now_ms, provider, class);
-        Duration::from_millis(delay_ms + demand.get_transfer_allowance_ms())
+        Duration::from_millis(delay_ms + self.get_transfer_allowance_ms(demand))
     }
 
     /// The bulk bytes that may be in flight.
@@ -264,7 +267,7 @@ impl Fetcher {
     ) -> Result<Bytes, RequestError> {
         let (class, sent_at_ms) = (demand.get_class(), self.runtime.monotonic_ms());
         let start = self.link.lock().start_transfer(sent_at_ms);
-        let response = (self.network).request(peer, channel, payload, demand.get_timeout());
+        let response = (self.network).request(peer, channel, payload, self.get_timeout(demand));
         let response = response.await;
         let now_ms = self.runtime.monotonic_ms();
         let provider = self.describe_peer(&self.network.get_topology(), peer, class);
@@ -327,7 +330,7 @@ impl Fetcher {
                 requests.push(request(provider.id).map(move |result| (provider, result)));
                 continue;
             }
-            let allowance_ms = demand.get_transfer_allowance_ms();
+            let allowance_ms = self.get_transfer_allowance_ms(demand);
             let deadline_ms = search.get_deadline_ms(&self.peers.lock(), allowance_ms);
             let delay_ms = deadline_ms.map(|deadline_ms| deadline_ms.saturating_sub(now_ms));
             let sleep_ms = delay_ms.unwrap_or(u64::MAX).min(MAX_DEADLINE_SLEEP_MS);

@@ -81,7 +81,7 @@ impl Peers {
         demand: Demand<'_>,
     ) -> Result<T, FetchError> {
         let request = Bytes::from(encode(request));
-        let deadline_us = self.runtime.monotonic_us() + demand.get_timeout().as_micros() as u64;
+        let deadline_us = self.runtime.monotonic_us() + self.get_timeout(demand).as_micros() as u64;
         loop {
             let response = self.send_request(peer, Channel::ShardData, request.clone(), demand);
             let delay = match response.await.map(|bytes| decode(&bytes)) {

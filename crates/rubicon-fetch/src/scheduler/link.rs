@@ -15,6 +15,9 @@ const TARGET_DURATION_MS: u64 = 500;
 const TARGET_ROUND_TRIPS: u64 = 3;
 /// The largest change of the rate that one response causes.
 const MAX_CHANGE_FACTOR: u64 = 8;
+/// Other traffic makes the rate vary. A late response doubles the allowance up to this margin, since
+/// the copy that it caused has only loaded the link further.
+const MAX_MARGIN_PERCENT: u64 = 300;
 /// Without a measurement, a silent provider is likelier than a link that needs longer.
 const MAX_UNMEASURED_TRANSFER_MS: u64 = 1_500;
 
@@ -24,6 +27,8 @@ pub(crate) struct LinkEstimate {
     rate: Option<u64>,
     /// The latency of the last provider.
     latency_ms: u64,
+    /// What the transfer allowance gets in addition, in percent, because late responses have arrived.
+    margin_percent: u64,
     reserved_bytes: u64,
     /// What the running downloads have yet to receive.
     admitted_bytes: u64,
@@ -36,6 +41,7 @@ pub(crate) struct LinkEstimate {
 pub(crate) struct TransferStart {
     sent_at_ms: MonotonicMs,
     received_bytes: u64,
+    allowance_ms: u64,
 }
 
 impl LinkEstimate {
@@ -82,8 +88,9 @@ impl LinkEstimate {
     /// Twice the time that a response may wait for the link, if `queued_bytes` were reserved with it.
     /// Later requests to other peers share the link too.
     pub fn compute_transfer_allowance_ms(&self, queued_bytes: u64) -> u64 {
-        let allowance_ms =
-            2 * queued_bytes.max(self.reserved_bytes) / self.rate.unwrap_or(INITIAL_RATE);
+        let allowance_ms = 2 * queued_bytes.max(self.reserved_bytes) * (100 + self.margin_percent)
+            / 100
+            / self.rate.unwrap_or(INITIAL_RATE);
         match self.rate {
             Some(_) => allowance_ms,
             None => allowance_ms.min(MAX_UNMEASURED_TRANSFER_MS),
@@ -94,6 +101,7 @@ impl LinkEstimate {
         TransferStart {
             sent_at_ms: now_ms,
             received_bytes: self.received_bytes,
+            allowance_ms: self.compute_transfer_allowance_ms(0),
         }
     }
 
@@ -111,6 +119,11 @@ impl LinkEstimate {
         let (elapsed_ms, target_ms) = (now_ms - start.sent_at_ms, self.get_target_duration_ms());
         let sample = (self.received_bytes - start.received_bytes)
             / elapsed_ms.max(target_ms / MAX_CHANGE_FACTOR);
+        let is_late = elapsed_ms > target_ms.max(latency_ms + start.allowance_ms);
+        self.margin_percent = match is_late && byte_count > 0 {
+            true => MAX_MARGIN_PERCENT.min(2 * self.margin_percent + 100),
+            false => self.margin_percent * 15 / 16,
+        };
         let previous = self.rate.unwrap_or(INITIAL_RATE);
         if elapsed_ms > target_ms {
             self.rate = Some(sample.max(previous / MAX_CHANGE_FACTOR).max(MIN_RATE));
@@ -148,6 +161,19 @@ mod tests {
                 assert!(expected.contains(&window_bytes), "{window_bytes}");
             }
         }
+    }
+
+    #[test]
+    fn late_response_raises_the_allowance_but_a_timeout_does_not() {
+        let margins_percent =
+            [(100_000, 400), (100_000, 2_000), (0, 2_000)].map(|(byte_count, elapsed_ms)| {
+                let mut link = LinkEstimate::default();
+                link.try_reserve(100_000);
+                let start = link.start_transfer(MonotonicMs::ZERO);
+                link.finish_transfer(MonotonicMs::from_origin(elapsed_ms), start, byte_count, 0);
+                link.margin_percent
+            });
+        assert_eq!(margins_percent, [0, 100, 0]);
     }
 
     #[test]
