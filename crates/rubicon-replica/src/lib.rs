@@ -8,9 +8,9 @@
 //! | `driver` | Runs the state machine, and its actions in `batch_decoder`, `chain`, `fetch`, `signatures`, `state_sync` and `recovery` |
 //! | `inbound` | Loads the slices that master blocks release to this shard |
 //! | `address_repair` | Checks the address file, and fetches its damaged chunks again |
-//! | `retention` | Saves the state in `state_files`, and keeps needed blocks and slices out of pruned log segments. With `outbox`, verifies and repairs those slices |
+//! | `retention` | Saves the state in `state_files`, and keeps needed blocks and slices out of pruned log segments. `outbox` lists the needed slices |
 //!
-//! `master_blocks` verifies and repairs the master blocks that any shard may still read. `recent_blocks`
+//! `keeper` verifies and repairs those slices, and the `master_blocks` that any shard may still read. `recent_blocks`
 //! keeps the blocks whose results a collator must prove.
 //! `router` feeds the drivers from the network, and `server` and `snapshot_server` answer peers' requests. `archival`
 //! serves archivers and indexers, and keeps what is not archived yet. Requests for old data wait in `service`.
@@ -46,6 +46,7 @@ mod inbound;
 mod indexed_batches;
 mod intake;
 mod job_queue;
+mod keeper;
 mod master_blocks;
 mod mempool;
 mod offline;
@@ -62,7 +63,6 @@ mod replicas;
 mod retention;
 mod retention_rules;
 mod router;
-mod scrub_timer;
 mod segments;
 mod server;
 mod service;

@@ -1,18 +1,21 @@
 //! Keeps an intact copy of each master block that a shard may still read, whichever shards the process holds.
 
-use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+use std::{ops::RangeInclusive, sync::Arc};
 
 use futures::future::join_all;
 use rubicon_archive::protocol::MasterBlocks;
 use rubicon_fetch::{Demand, FetchError};
 use rubicon_master::FinalMasterBlock;
+use rubicon_shard::MissingSlice;
+use rubicon_store::StoreError;
 use rubicon_types::{NodeId, ShardId};
 
 use crate::{
     blocks::HISTORY_TIMEOUT,
+    keeper::{Collection, PassKind},
+    peers::RETRY_DELAY,
     process::{MasterCoverage, Process},
     protocol::Request,
-    scrub_timer::ScrubTimer,
 };
 
 pub(crate) const MAX_MASTER_BLOCKS_PER_TICK: u64 = 4;
@@ -21,7 +24,6 @@ const MAX_REQUESTED_BLOCKS: usize = 64;
 const MAX_RESPONSE_BYTES: usize = 2 << 20;
 /// The number of blocks that are requested singly, at once, if no peer answers a request for several.
 const MAX_SINGLE_REQUESTS: usize = 8;
-const POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Reads the response to [`Request::MasterBlocks`]. Returns `None` if the first block is absent.
 pub(crate) async fn collect_master_blocks<F: Future<Output = Option<Arc<FinalMasterBlock>>>>(
@@ -116,58 +118,53 @@ pub(crate) async fn prefetch_master_blocks(process: &Process, heights: RangeIncl
     (process.runtime.timeout(HISTORY_TIMEOUT, join_all(requests))).await;
 }
 
-/// Verifies and completes the blocks from `retain_from_master_height`, for [`Process::check_master_blocks`].
-pub(crate) async fn keep_master_blocks(process: Arc<Process>) {
-    let (master, runtime) = (&process.master, &process.runtime);
-    let (mut states, mut timer) = (master.watch_state(), ScrubTimer::new(&process));
-    // The blocks up to this height have been read, or stored by this process, since the last scrub began.
-    let (mut read_height, mut logged_height) = (0, None);
-    loop {
-        let state = states.borrow_and_update().clone();
-        if !master.is_synced() {
-            runtime.timeout(POLL_INTERVAL, states.changed()).await;
-            continue;
+/// The blocks from `retain_from_master_height`, for [`Process::check_master_blocks`].
+pub(crate) struct NeededMasterBlocks<'a>(pub &'a Process);
+
+impl Collection for NeededMasterBlocks<'_> {
+    async fn wait_until_current(&self) -> Result<(), StoreError> {
+        let (process, master) = (self.0, &self.0.master);
+        while !master.is_synced() {
+            process.runtime.sleep(RETRY_DELAY).await;
         }
-        let is_scrub = timer.is_due();
-        if is_scrub {
-            timer.start_scrub();
-            read_height = 0;
+        // That keeps each later check short.
+        let height = master.get_state().height;
+        if self.is_complete() {
+            self.mark_complete(height);
         }
-        let (mut needs_sync, mut missing_height) = (false, None);
-        for height in state.retain_from_master_height().max(read_height + 1)..=state.height {
-            // A failed read removes the record from the index.
-            if is_scrub {
+        Ok(())
+    }
+
+    fn is_complete(&self) -> bool {
+        self.0.find_unverified_master_height().is_none()
+    }
+
+    async fn restore_objects(&self, kind: PassKind) -> Option<MissingSlice> {
+        let (process, master) = (self.0, &self.0.master);
+        let state = master.get_state();
+        let first_height = match kind {
+            PassKind::Fetch => process.find_unverified_master_height()?,
+            _ => state.retain_from_master_height().max(1),
+        };
+        let mut missing_height = None;
+        for height in first_height..=state.height {
+            if kind != PassKind::Fetch {
                 master.read_block(height).await;
             }
             let is_needed = || height >= master.get_state().retain_from_master_height();
             if !master.is_stored(height) && missing_height.is_none() && is_needed() {
-                if !std::mem::replace(&mut needs_sync, true) {
-                    *process.master_coverage.lock() = MasterCoverage::UnverifiedFrom(height);
-                }
-                let block = restore_master_block(&process, height..=state.height).await;
+                *process.master_coverage.lock() = MasterCoverage::UnverifiedFrom(height);
+                let block = restore_master_block(process, height..=state.height).await;
                 missing_height = (block.is_none() && is_needed()).then_some(height);
             }
         }
-        if is_scrub {
-            timer.finish_scrub(!needs_sync);
-        }
-        // The store reports its own failure, and the process then stops.
-        if needs_sync && process.store.sync().await.is_err() {
-            return;
-        }
-        read_height = missing_height.map_or(state.height, |height| height - 1);
-        *process.master_coverage.lock() = missing_height.map_or(
-            MasterCoverage::VerifiedTo(state.height),
-            MasterCoverage::UnverifiedFrom,
-        );
-        if let Some(master_height) = missing_height
-            && logged_height.replace(master_height) != missing_height
-        {
-            tracing::warn!(
-                master_height,
-                "no replica or archiver has sent a needed master block"
-            );
-        }
-        runtime.timeout(POLL_INTERVAL, states.changed()).await;
+        missing_height.map(|master_height| MissingSlice {
+            source_block: None,
+            master_height,
+        })
+    }
+
+    fn mark_complete(&self, master_height: u64) {
+        *self.0.master_coverage.lock() = MasterCoverage::VerifiedTo(master_height);
     }
 }

@@ -12,9 +12,9 @@ use tokio::sync::OnceCell;
 
 use crate::{
     blocks::{BlockStore, HISTORY_TIMEOUT},
+    keeper::{Collection, PassKind, keep_collection},
     peers::RETRY_DELAY,
     protocol::ProvenSlice,
-    scrub_timer::ScrubTimer,
     slices::{fetch_archived_slice, fetch_slice},
     snapshot::{Snapshots, write_snapshot},
 };
@@ -23,13 +23,12 @@ use crate::{
 const MAX_REPAIR_DELAY: Duration = Duration::from_millis(4 * TICK_MS);
 /// If this many peers lack a block, it is probably pruned, and they store its slices instead.
 const MAX_BLOCK_ATTEMPTS: usize = 3;
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
 /// A periodic scrub skips this many newest master blocks, so it reads nothing while all shards keep up.
 const MIN_SCRUB_AGE_BLOCKS: u64 = 16;
 
 /// What a pass over the needed slices does.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum PassKind {
+enum SliceWork {
     /// Copies them out of the segments that are being pruned. It asks no peer.
     Copy,
     /// Also fetches those that the log's index lacks.
@@ -38,69 +37,70 @@ enum PassKind {
     Scrub,
 }
 
-/// Verifies and completes the outgoing slices, stores a downloaded state, and publishes the result as
+/// Stores a downloaded state, keeps the outgoing slices, and publishes the result as
 /// [`ShardStatus::has_outgoing_slices`](crate::ShardStatus::has_outgoing_slices).
 pub(crate) async fn repair_outbox(
     snapshots: &Snapshots<impl Application>,
 ) -> Result<(), StoreError> {
-    let shard = &snapshots.chain.blocks;
-    let (process, runtime) = (&shard.process, &shard.process.runtime);
-    let (mut timer, mut logged_slice) = (ScrubTimer::new(process), None);
-    let take_download = || snapshots.outbox_repair.notified().now_or_never().is_some();
-    let (mut needs_snapshot, mut damaged_record_count) = (false, 0);
-    loop {
+    keep_collection(&snapshots.chain.blocks.process, Outbox(snapshots)).await
+}
+
+struct Outbox<'a, A: Application>(&'a Snapshots<A>);
+
+impl<A: Application> Outbox<'_, A> {
+    fn take_download(&self) -> bool {
+        self.0.outbox_repair.notified().now_or_never().is_some()
+    }
+}
+
+impl<A: Application> Collection for Outbox<'_, A> {
+    async fn wait_until_current(&self) -> Result<(), StoreError> {
+        let (shard, process) = (&self.0.chain.blocks, &self.0.chain.blocks.process);
         shard.wait_for_status(|status| status.is_synced).await;
         let mut catch_up = process.backlog.watch_catch_up();
         let wait = async { drop(catch_up.wait_for(|is_catching_up| !is_catching_up).await) };
-        runtime.timeout(MAX_REPAIR_DELAY, wait).await;
-        if take_download() | std::mem::take(&mut needs_snapshot) {
-            write_snapshot(snapshots).await?;
+        process.runtime.timeout(MAX_REPAIR_DELAY, wait).await;
+        if self.take_download() {
+            write_snapshot(self.0).await?;
         }
-        let was_complete = shard.status.borrow().has_outgoing_slices;
-        let previous_count = std::mem::replace(
-            &mut damaged_record_count,
-            process.store.count_damaged_records(),
-        );
-        let missing_slice = if timer.is_due() {
-            let is_periodic = was_complete && previous_count == damaged_record_count;
-            let min_age_blocks = u64::from(is_periodic) * MIN_SCRUB_AGE_BLOCKS;
-            timer.start_scrub();
-            let missing_slice = keep_outgoing_slices(shard, PassKind::Scrub, min_age_blocks).await;
-            timer.finish_scrub(shard.status.borrow().has_outgoing_slices);
-            missing_slice
-        } else if !was_complete {
-            keep_outgoing_slices(shard, PassKind::Fetch, 0).await
-        } else {
-            None
+        Ok(())
+    }
+
+    fn is_complete(&self) -> bool {
+        self.0.chain.blocks.status.borrow().has_outgoing_slices
+    }
+
+    async fn restore_objects(&self, kind: PassKind) -> Option<MissingSlice> {
+        let (kind, min_age_blocks) = match kind {
+            PassKind::Fetch => (SliceWork::Fetch, 0),
+            PassKind::Scrub => (SliceWork::Scrub, 0),
+            PassKind::PeriodicScrub => (SliceWork::Scrub, MIN_SCRUB_AGE_BLOCKS),
         };
-        if let Some(slice) = missing_slice {
-            if logged_slice.replace(slice) != missing_slice {
-                tracing::warn!(shard = shard.id.0, detail = %slice, "cannot complete the outgoing slices");
+        keep_outgoing_slices(&self.0.chain.blocks, kind, min_age_blocks).await
+    }
+
+    fn mark_complete(&self, _: u64) {
+        // A download notifies under the same lock, so this cannot overwrite its status.
+        self.0.chain.blocks.status.send_if_modified(|status| {
+            let has_download = self.take_download();
+            if has_download {
+                self.0.outbox_repair.notify_one();
             }
-        } else if !was_complete {
-            process.store.sync().await?;
-            // A download notifies under the same lock, so this cannot overwrite its status.
-            shard.status.send_modify(|status| {
-                needs_snapshot = take_download();
-                status.has_outgoing_slices = !needs_snapshot
-                    && process.store.count_damaged_records() == damaged_record_count;
-            });
-        }
-        let download = runtime.timeout(POLL_INTERVAL, snapshots.outbox_repair.notified());
-        needs_snapshot = needs_snapshot || download.await.is_some();
+            std::mem::replace(&mut status.has_outgoing_slices, !has_download) == has_download
+        });
     }
 }
 
 /// Copies the needed slices out of the segments that are being pruned. It leaves the missing ones to [`repair_outbox`].
 pub(crate) async fn copy_outgoing_slices(shard: &Arc<BlockStore<impl Application>>) {
-    keep_outgoing_slices(shard, PassKind::Copy, 0).await;
+    keep_outgoing_slices(shard, SliceWork::Copy, 0).await;
 }
 
 /// Gives each needed slice a record of its own, unless its block stays in the log. It skips the
 /// newest `min_age_blocks` master blocks, and returns the oldest slice that is still missing.
 async fn keep_outgoing_slices(
     shard: &Arc<BlockStore<impl Application>>,
-    kind: PassKind,
+    kind: SliceWork,
     min_age_blocks: u64,
 ) -> Option<MissingSlice> {
     let (master, runtime) = (&shard.process.master, &shard.process.runtime);
@@ -143,7 +143,7 @@ async fn keep_outgoing_slices(
         for certified in master_block.block.get_shard_headers(shard.id) {
             let header = &certified.header;
             // Any slice of the blocks that the missing master blocks list may be needed.
-            if std::mem::take(&mut has_gap) && kind == PassKind::Copy {
+            if std::mem::take(&mut has_gap) && kind == SliceWork::Copy {
                 shard.log.copy_records(next_height..header.height).await;
             }
             next_height = header.height + 1;
@@ -155,7 +155,7 @@ async fn keep_outgoing_slices(
             }
         }
     }
-    if has_gap && kind == PassKind::Copy {
+    if has_gap && kind == SliceWork::Copy {
         shard.log.copy_records(next_height..u64::MAX).await;
     }
     missing_slice
@@ -170,7 +170,7 @@ async fn keep_slices(
     shard: &Arc<BlockStore<impl Application>>,
     header: &Header,
     master_height: u64,
-    kind: PassKind,
+    kind: SliceWork,
 ) -> bool {
     let (log, height) = (&shard.log, header.height);
     let is_needed = |destination: ShardId| {
@@ -186,7 +186,7 @@ async fn keep_slices(
     let (diff, mut is_complete) = (OnceCell::new(), true);
     for destination in header.destinations.iter() {
         // A failed read removes the record from the index.
-        if kind == PassKind::Scrub && is_needed(destination) {
+        if kind == SliceWork::Scrub && is_needed(destination) {
             log.read_slice(height, destination).await;
         }
         if !is_needed(destination) || log.is_slice_retained(height, destination) {
@@ -196,7 +196,7 @@ async fn keep_slices(
             Some(slice) => Some(slice),
             None => match diff.get_or_init(|| load_diff(shard, header, kind)).await {
                 Some(diff) => ProvenSlice::from_diff(diff, destination),
-                None if kind == PassKind::Copy => {
+                None if kind == SliceWork::Copy => {
                     // The block may be intact, and name accounts that the state does not have yet.
                     log.copy_block(height, header.hash()).await;
                     None
@@ -221,22 +221,22 @@ async fn keep_slices(
 async fn is_block_kept(
     shard: &BlockStore<impl Application>,
     header: &Header,
-    kind: PassKind,
+    kind: SliceWork,
 ) -> bool {
     let (log, height) = (&shard.log, header.height);
     if height > shard.final_height() {
         // The driver stores the block, or installs a snapshot, which causes another pass.
-        return kind != PassKind::Copy || log.is_block_retained(height, header.hash()).await;
+        return kind != SliceWork::Copy || log.is_block_retained(height, header.hash()).await;
     }
     log.is_final_block_retained(height).await
-        && (kind != PassKind::Scrub || log.read_block(height, header.hash()).await.is_some())
+        && (kind != SliceWork::Scrub || log.read_block(height, header.hash()).await.is_some())
 }
 
 /// Derives the diff of a final block that is in memory, in the log or, if `kind` allows, at a peer.
 async fn load_diff(
     shard: &Arc<BlockStore<impl Application>>,
     header: &Header,
-    kind: PassKind,
+    kind: SliceWork,
 ) -> Option<QueueDiff> {
     let (height, priority) = (header.height, Priority::Background);
     if let Some(recent) = shard.cache.get_recent_block(height) {
@@ -252,7 +252,7 @@ async fn load_diff(
     if height <= shard.final_height() {
         mark_incomplete(shard);
     }
-    if kind == PassKind::Copy {
+    if kind == SliceWork::Copy {
         return None;
     }
     let fetch = shard.fetch_block(priority, MAX_BLOCK_ATTEMPTS, height, None, &[]);

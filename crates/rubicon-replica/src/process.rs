@@ -114,7 +114,7 @@ impl Process {
     }
 
     /// The lowest master height that a shard may still read, and whose block is not known to be intact here.
-    fn find_unverified_master_height(&self) -> Option<u64> {
+    pub fn find_unverified_master_height(&self) -> Option<u64> {
         let (state, coverage) = (self.master.get_state(), *self.master_coverage.lock());
         let list_heights = |first: u64| first.max(state.retain_from_master_height())..=state.height;
         match coverage {

@@ -22,7 +22,8 @@ use crate::{
     handle::ShardHandle,
     inbound::Inbound,
     indexed_batches::{BatchSender, serve_queries},
-    master_blocks::keep_master_blocks,
+    keeper::keep_collection,
+    master_blocks::NeededMasterBlocks,
     process::Process,
     recent_blocks::keep_recent_blocks,
     retention, router, server,
@@ -104,7 +105,11 @@ impl<A: Application> Replicas<A> {
         }
         router::start(&process, replicas.mailboxes.subscribe(), owner_events);
         (process.runtime).spawn("pruner", retention::run_pruner(pruner, snapshots));
-        (process.runtime).spawn("master_blocks", keep_master_blocks(process.clone()));
+        let task_process = process.clone();
+        process.runtime.spawn("master_blocks", async move {
+            // The store reports its own failure, and the process then stops.
+            let _ = keep_collection(&task_process, NeededMasterBlocks(&task_process)).await;
+        });
         let eviction = evict_captures(process.clone(), replicas.stores.subscribe());
         process.runtime.spawn("captures", eviction);
         if process.role == ReplicaRole::Collator && recent_block_count > 0 {
