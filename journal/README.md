@@ -21,6 +21,8 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [State tree](state-tree.md) | The layout of the accounts' Merkle tree |
 | [Block commitments](block-commitments.md) | What a header commits to |
 | [Compact encodings](compact-encodings.md) | Shorter batches and slices |
+| [One fetcher](one-fetcher.md) | One hedging rule and one download window; the pace of the archive's check |
+| [State sync](state-sync.md) | Verified chunks from several peers, and catching up by commit records |
 | [Replica design](replica-design.md) | How a shard's replicas exchange and keep data |
 | [Applications](applications.md) | Running an executor other than payments |
 | [Application size bounds](application-size-bounds.md) | Deriving block size bounds from the application |

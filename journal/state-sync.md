@@ -1,0 +1,51 @@
+# State sync
+
+## Problem
+
+A provider encoded the whole state into one buffer. The receiver fetched 2 MiB per round trip from that one peer, and verified it at the end. Meanwhile it logged every new block with unverified batches, so one false batch spoiled the download.
+At 16 million accounts that took 39 s, and over 2 GiB on the provider. Behind 1.5 Mbit/s it did not finish.
+
+## Where the chunks come from
+
+| Option | For | Against |
+|---|---|---|
+| Stored snapshots | No memory | Each process has other heights, and they can be hours old |
+| A snapshot written on request | No memory, and current | A peer causes disk writes, and small shards wait for syncs |
+| Chunks of the live state at any height, repaired by the records since | No capture at all | Each chunk needs its own proof and header, and the archive needs one height anyway |
+| A capture in memory (chosen) | Current, and free while nothing changes | 18 bytes per changed account, so it needs a limit |
+
+Providers do not agree on a height. They capture at the same moment, which usually gives the same one, and a chunk is requested by its hash. A provider at another height still has the addresses.
+
+## Finishing while the chain moves
+
+The receiver used to log whole blocks. It now keeps only their commit records, about 19 of 122 bytes per payment, and each verifies against its header. On a link that can just carry a shard's blocks,
+the records take a sixth of it. So they stay below a fifth of the 25 bytes per account that a new manifest would discard: 80 MB at 16 million accounts. The provider's capture then holds about twice that.
+
+Downloads start one after another. With 64 at once on a slow link, each capture would be idle for minutes between two requests.
+
+## Measurements
+
+One shard of 4 million accounts without load, four validators as processes on a shared machine with a load average of 50 to 70, and the dev profile. A verifier is wiped and has no opening state. Three runs each, not alternated.
+The link is shaped with `tc`. The 228 MB need 1.82 s at 1 Gbit/s.
+
+| | 05e63484 | Chunks (bbbd9153) |
+|---|---|---|
+| From the master chain's sync to the installation, unshaped | 3.8, 8.4, 5.8 s | 1.05, 0.42, 0.43 s |
+| At 1 Gbit/s | 6.2, 4.8, 6.2 s | 2.02, 2.07, 2.20 s: 83% to 90% of the link |
+| A provider's extra anonymous memory | Up to 420 MiB | Up to 24 MiB |
+| Two shards of 100,000 accounts at 1.5 Mbit/s, until ready | Not run; 0.6.0 did not finish in 150 s | 69 s, of which the link needs 61 |
+
+The second column also has the new state layout, so the gain is that of both. In the simulation, a needed verifier resumes past two silent providers in 2.4 s; it took 3.2 to 4.0, with a probe before each download.
+
+## Short outages of large shards
+
+A site that is down for 40 s is 66 blocks behind, and at 1.2 million payments/s its peers' logs hold 19 s. With a billion accounts, each of its validators would download 25 GB, although the missed records have 0.9.
+Change files hold those records for at least one snapshot's worth of bytes, which is where a download becomes cheaper. Their master blocks may be pruned, so they are fetched downward from the final header.
+
+They are applied one by one with a root check, not by the faster replay, which loses the state on an error. The result is then saved as a snapshot, because a change file needs each block's master height, and the parent hashes do not prove those.
+That delays readiness, but not voting.
+
+## What remains
+
+- A replica keeps its old state until the new one is complete. That is 29 bytes per account for one or two shards, so over 256 MiB from 9 million accounts in a shard. Dropping it first needs a way back to the disk's state when a download fails.
+- The effect of a download on others' latency has not been measured on real links.
