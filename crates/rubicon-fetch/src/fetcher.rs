@@ -90,12 +90,13 @@ impl Drop for Reservation<'_> {
 }
 
 /// The right to run a download of many requests. Dropping it ends the download.
-pub(crate) struct Admission<'a> {
+pub struct Admission<'a> {
     fetcher: &'a Fetcher,
     remaining_bytes: Mutex<u64>,
 }
 
 impl Admission<'_> {
+    /// Records that `byte_count` of the download have arrived.
     pub fn record_progress(&self, byte_count: u64) {
         let mut remaining_bytes = self.remaining_bytes.lock();
         let byte_count = byte_count.min(*remaining_bytes);
@@ -219,7 +220,8 @@ impl Fetcher {
         self.link.lock().get_window_bytes()
     }
 
-    pub(crate) fn get_max_piece_bytes(&self) -> u64 {
+    /// The largest response to request of a divisible object.
+    pub fn get_max_piece_bytes(&self) -> u64 {
         self.link.lock().get_max_piece_bytes()
     }
 
@@ -240,7 +242,7 @@ impl Fetcher {
 
     /// Waits until the running downloads no longer keep the window full. Concurrent ones would each
     /// take longer, and hold their memory here and at their providers meanwhile.
-    pub(crate) async fn admit_download(&self, byte_count: u64) -> Admission<'_> {
+    pub async fn admit_download(&self, byte_count: u64) -> Admission<'_> {
         let _queue_head = self.admission_queue.lock().await;
         while !self.link.lock().try_admit_download(byte_count) {
             self.download_progressed.notified().await;

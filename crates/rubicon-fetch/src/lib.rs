@@ -7,5 +7,5 @@ mod fetcher;
 mod scheduler;
 pub mod snapshot;
 
-pub use fetcher::{Demand, FetchError, Fetcher, Missing, Reservation};
+pub use fetcher::{Admission, Demand, FetchError, Fetcher, Missing, Reservation};
 pub use scheduler::{LIVE_QUEUEING_ALLOWANCE, REQUEST_TIMEOUT};

@@ -15,7 +15,7 @@ use rubicon_engine::{Application, CHUNK_ACCOUNT_COUNT, ChunkId, Column, Manifest
 use rubicon_runtime::Priority;
 use rubicon_types::{Hash, Header, MonotonicMs, NodeId};
 
-use crate::{Demand, FetchError, Fetcher, fetcher::Admission};
+use crate::{Admission, Demand, FetchError, Fetcher};
 
 /// The limit on a [`ChunkPiece`]. Only a chunk with many extensions exceeds it.
 pub const MAX_PIECE_BYTES: u64 = 4 << 20;

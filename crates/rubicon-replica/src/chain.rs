@@ -2,8 +2,9 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_engine::{Application, BuildError, ExternalOf, QueueInputs, ShardState};
+use rubicon_engine::{Application, BlockError, BuildError, ExternalOf, QueueInputs, ShardState};
 use rubicon_shard::{
     BuildJob, BuildStep, FinalTip, Finality, record_block_phase,
     window::{InboundUsage, Size},
@@ -230,6 +231,32 @@ impl<A: Application> SharedChain<A> {
                 return shared.publish_final_state(chain);
             }
             shared.commit_block(chain, &prepared, finality)
+        })
+        .await
+    }
+
+    /// Undoes the unfinalized blocks, and applies the `records` of final ones whose batches are not
+    /// stored. Master block `master_height` lists the last. It stops at a record that does not apply.
+    pub async fn apply_final_records(
+        self: &Arc<Self>,
+        records: Vec<Bytes>,
+        master_height: u64,
+    ) -> FinalTip {
+        self.update_chain(move |shared, chain| {
+            let (chain, shard) = (get_loaded(chain), &shared.blocks);
+            chain.truncate(0);
+            let result = records.iter().try_for_each(|record| {
+                (shard.engines.record_engine).apply_record(&mut chain.state, record)?;
+                chain.state.finalize_oldest();
+                Ok::<_, BlockError>(())
+            });
+            match result {
+                Ok(()) => chain.final_master_height = master_height,
+                Err(error) => tracing::warn!(shard = shard.id.0, %error, "refused a block record"),
+            }
+            let tip = shared.publish_final_state(chain);
+            (shard.status).send_modify(|status| status.installed_height = tip.height);
+            tip
         })
         .await
     }

@@ -56,6 +56,7 @@ mod prepared_block;
 mod process;
 pub mod protocol;
 mod recent_blocks;
+mod record_sync;
 mod recovery;
 mod replan;
 mod replay;

@@ -13,6 +13,8 @@ use rubicon_types::{Hash, Header, NodeId, QueueDiff, ShardId, Slice, SliceProof,
 
 /// The maximum number of slices in one request.
 pub const MAX_REQUESTED_SLICES: usize = 1024;
+/// The limit on `max_bytes` of [`Request::Records`].
+pub const MAX_RECORDS_RESPONSE_BYTES: u64 = 16 << 20;
 /// Above the largest slice that any valid limits allow.
 const MAX_EXPANDED_SLICE_BYTES: usize = 64 << 20;
 
@@ -136,6 +138,17 @@ pub enum Request {
         shard: ShardId,
         /// The chunk's number.
         number: u32,
+    },
+    /// The commit records of consecutive final blocks, newest first: `Vec<Vec<u8>>`.
+    Records {
+        /// The shard.
+        shard: ShardId,
+        /// The response ends at this height, or above. A provider that lacks this record sends none.
+        first_height: u64,
+        /// The height of the first record of the response.
+        last_height: u64,
+        /// The response takes no further record once it is this large.
+        max_bytes: u64,
     },
 }
 

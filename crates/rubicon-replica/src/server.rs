@@ -11,6 +11,7 @@ use std::{
 };
 
 use borsh::BorshSerialize;
+use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_network::{Channel, Responder};
 use rubicon_runtime::Priority;
@@ -26,7 +27,7 @@ use crate::{
     process::Process,
     protocol::{
         BatchPrefix, BlockResponse, BlockWithBatches, CompactSlice, MAX_BLOCK_BATCHES,
-        MAX_REQUESTED_SLICES, Request, Response, SnapshotRequest,
+        MAX_RECORDS_RESPONSE_BYTES, MAX_REQUESTED_SLICES, Request, Response, SnapshotRequest,
     },
     service::{Busy, RETRY_AFTER_MS, ServiceSlot, discount_state_bytes},
     snapshot::Snapshots,
@@ -167,6 +168,15 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 };
                 encode_response(read_chunk.await)
             }
+            Request::Records {
+                shard,
+                first_height,
+                last_height,
+                max_bytes,
+            } => encode_response(
+                self.read_records(shard, first_height..=last_height, max_bytes)
+                    .await,
+            ),
             Request::MasterBlocks { heights } => {
                 let master = &self.process.master;
                 let read_blocks = async {
@@ -254,6 +264,28 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         let response = response.await.ok_or(Failure::Absent)?;
         self.unsent_cost_bytes += LOOKUP_COST_BYTES + response.count_unsent_bytes();
         Ok(response)
+    }
+
+    async fn read_records(
+        &mut self,
+        shard: ShardId,
+        heights: RangeInclusive<u64>,
+        max_bytes: u64,
+    ) -> Result<Vec<Bytes>, Failure> {
+        let chain = &self.shards.get(&shard).ok_or(Failure::Absent)?.chain;
+        let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
+        if !chain.blocks.wait_if_next(*heights.end(), timeout).await {
+            return Err(Failure::Absent);
+        }
+        self.acquire_slot().await?;
+        let max_bytes = max_bytes.min(MAX_RECORDS_RESPONSE_BYTES) as usize;
+        let read = (chain.files).read_records_backward(
+            &chain.blocks.log,
+            heights,
+            max_bytes,
+            &mut self.unsent_cost_bytes,
+        );
+        read.await.ok_or(Failure::Absent)
     }
 
     async fn read_batches(

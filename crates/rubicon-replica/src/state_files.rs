@@ -214,6 +214,42 @@ impl StateFiles {
         Ok(Some((id.last_height, cost)))
     }
 
+    /// Reads the records at `heights` for a peer, newest first, until they reach `max_bytes`. Returns
+    /// `None` if one of those or the oldest is missing. Adds the bytes read in vain to `unused_bytes`.
+    pub async fn read_records_backward(
+        &self,
+        log: &ShardLog,
+        heights: RangeInclusive<u64>,
+        max_bytes: usize,
+        unused_bytes: &mut usize,
+    ) -> Option<Vec<Bytes>> {
+        let (files, first_height) = (self.store.list_change_files(self.shard.0), *heights.start());
+        (find_change_file(&files, first_height).is_some() || log.has_final_block(first_height))
+            .then_some(())?;
+        // `unsent` ends with the record at the next height.
+        let (mut records, mut unsent, mut byte_count) = (Vec::new(), Vec::<FinalRecord>::new(), 0);
+        for height in heights.rev() {
+            if unsent.is_empty() {
+                unsent = read_logged_records(log, height..=height).await;
+            }
+            if unsent.is_empty() {
+                let id = find_change_file(&files, height)?;
+                let payload = self.store.read_change_file(id).await.ok()?;
+                *unused_bytes += payload.len();
+                unsent = decode(&payload).ok()?;
+                unsent.truncate((height - id.first_height + 1) as usize);
+            }
+            let record = unsent.pop()?.record;
+            *unused_bytes = unused_bytes.saturating_sub(record.len());
+            byte_count += record.len();
+            records.push(record);
+            if byte_count >= max_bytes {
+                break;
+            }
+        }
+        Some(records)
+    }
+
     /// Advances `start` as far as the change files and `log` reach, at most to `max_height`.
     pub async fn apply_records<E: Executor>(
         &self,

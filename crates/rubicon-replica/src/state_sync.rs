@@ -26,6 +26,7 @@ use crate::{
     chain::{Chain, SharedChain},
     peers::RETRY_DELAY,
     protocol::{BlockResponse, Request},
+    record_sync::sync_by_records,
     snapshot::Snapshots,
 };
 
@@ -96,23 +97,32 @@ async fn is_header_final(
             .is_some_and(|certified| certified.header == *header)
 }
 
-/// Installs a peer's state if it is final and ahead of the local one.
+/// Skips to a later final state, by the peers' commit records or by a download.
 pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
     let shard = &snapshots.chain.blocks;
     *snapshots.download_start_height.lock() = shard.read_master_entry(|entry| entry.header.height);
-    let (peer, chain) = download_chain(&snapshots.chain).await?;
-    tracing::info!(
-        shard = shard.id.0,
-        height = chain.state.final_header().height,
-        peer = peer.0,
-        "installed a snapshot"
-    );
-    let tip = snapshots.chain.install_chain(chain).await;
+    let first_height = shard.final_height();
+    let tip = match sync_by_records(&snapshots.chain).await {
+        Some(tip) if tip.height > first_height => tip,
+        // Even an attempt without progress has undone the unfinalized blocks.
+        tip => install_snapshot(&snapshots.chain).await.or(tip)?,
+    };
     shard.status.send_modify(|status| {
         (status.lacks_history, status.has_outgoing_slices) = (shard.process.keeps_history, false);
         snapshots.outbox_repair.notify_one();
     });
     Some(tip)
+}
+
+async fn install_snapshot(shared: &Arc<SharedChain<impl Application>>) -> Option<FinalTip> {
+    let (peer, chain) = download_chain(shared).await?;
+    tracing::info!(
+        shard = shared.blocks.id.0,
+        height = chain.state.final_header().height,
+        peer = peer.0,
+        "installed a snapshot"
+    );
+    Some(shared.install_chain(chain).await)
 }
 
 /// Returns a verified state, with the provider of its manifest.

@@ -18,8 +18,12 @@ use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario}
 use rubicon_types::{Header, NodeId, SecretKey, decode, encode};
 
 use crate::{
-    DESTINATION, SOURCE, byzantine::decode_request, slow_restarts::set_round_trip,
-    sync::wait_until_ready, wait_for_answer, warm_up,
+    DESTINATION, SOURCE,
+    byzantine::decode_request,
+    resources::{BLOCK_KIND, list_records},
+    slow_restarts::set_round_trip,
+    sync::wait_until_ready,
+    wait_for_answer, warm_up,
 };
 
 /// Four chunks in each column, and 3.7 MB in all.
@@ -223,6 +227,61 @@ fn provider_of_a_false_chunk_is_asked_for_no_other() {
         wait_until_ready(cluster, joiner, 5_000).await;
         assert_eq!(cluster.get_event_count("refused a snapshot"), 1);
         assert_eq!(requests.lock().len(), 13);
+    });
+}
+
+#[test]
+fn large_state_catches_up_by_the_records_of_pruned_blocks_although_one_provider_alters_them() {
+    let parameters = ChainParameters {
+        accounts_per_shard: 100_000,
+        disk_budgets_bytes: vec![ChainParameters::SMALL_DISK_BUDGET_BYTES],
+        ..create_large_parameters()
+    };
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let joiner = cluster.chain.list_verifiers(SOURCE)[0];
+        cluster.kill_node(joiner);
+        let height = cluster.get_height(SOURCE);
+        pay_from_new_account(cluster).await;
+        cluster.wait_for_blocks(100, 120_000).await;
+        for node in cluster
+            .chain
+            .list_nodes()
+            .into_iter()
+            .filter(|node| *node != joiner)
+        {
+            let blocks = list_records(cluster, node, BLOCK_KIND, SOURCE);
+            assert!(
+                blocks.iter().all(|key| key.height > height + 1),
+                "node {node}"
+            );
+        }
+        let altered_count = Arc::new(Mutex::new(0));
+        let (counter, mut faulty_provider) = (altered_count.clone(), None);
+        cluster.set_filter(move |delivery| {
+            if delivery.recipient == joiner
+                && let Ok(Some(mut records)) = decode::<Option<Vec<Vec<u8>>>>(&delivery.payload)
+                && records.len() > 2
+                && *faulty_provider.get_or_insert(delivery.origin) == delivery.origin
+            {
+                *counter.lock() += 1;
+                records.swap(1, 2);
+                return Some(encode(&Some(records)).into());
+            }
+            Some(delivery.payload)
+        });
+        let first_bytes = cluster.fabric.get_received_bytes(joiner);
+        cluster.start_node(joiner);
+        wait_until_ready(cluster, joiner, 5_000).await;
+        assert!(*altered_count.lock() > 0);
+        assert_eq!(
+            cluster.get_event_count("applied the peers' commit records"),
+            1
+        );
+        assert_eq!(cluster.get_event_count("installed a snapshot"), 0);
+        // The columns without the addresses have 2.5 MB.
+        let byte_count = cluster.fabric.get_received_bytes(joiner) - first_bytes;
+        assert!(byte_count < 500_000, "{byte_count}");
     });
 }
 

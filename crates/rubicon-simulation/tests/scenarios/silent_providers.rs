@@ -63,24 +63,43 @@ fn lost_response_of_a_large_snapshot_costs_under_five_seconds() {
     }
 }
 
-/// Restarts a needed verifier without a loss, with the loss of its first manifest, and with that of its first chunk.
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    Nothing,
+    FirstManifest,
+    FirstChunk,
+    /// The provider of the first chunk falls silent.
+    ChunksOfOneProvider,
+}
+
+/// Restarts a needed verifier once for each [`Loss`].
 fn lose_snapshot_response(parameters: &ChainParameters) {
-    for (lost_count, is_chunk_lost) in [(0, false), (1, false), (1, true)] {
+    for loss in [
+        Loss::Nothing,
+        Loss::FirstManifest,
+        Loss::FirstChunk,
+        Loss::ChunksOfOneProvider,
+    ] {
         run_scenario(1, parameters.clone(), async |cluster| {
             cluster.wait_for_blocks(2, 10_000).await;
             let verifiers = cluster.chain.list_verifiers(SOURCE);
             cluster.kill_node(verifiers[0]);
             // It then needs snapshots.
             cluster.wait_for_blocks(70, 60_000).await;
-            let (returning, mut remaining_count) = (verifiers[0], lost_count);
+            let (returning, mut first_origin) = (verifiers[0], None);
             cluster.set_filter(move |delivery| {
-                let is_lost = remaining_count > 0
-                    && delivery.recipient == returning
-                    && match is_chunk_lost {
-                        true => decode_chunk_piece(&delivery).is_some(),
-                        false => decode_snapshot_header(&delivery.payload).is_some(),
+                let is_match = delivery.recipient == returning
+                    && match loss {
+                        Loss::Nothing => false,
+                        Loss::FirstManifest => decode_snapshot_header(&delivery.payload).is_some(),
+                        _ => decode_chunk_piece(&delivery).is_some(),
                     };
-                remaining_count -= u32::from(is_lost);
+                let is_lost = is_match
+                    && match (loss, first_origin) {
+                        (_, None) => first_origin.replace(delivery.origin).is_none(),
+                        (Loss::ChunksOfOneProvider, Some(origin)) => origin == delivery.origin,
+                        _ => false,
+                    };
                 (!is_lost).then_some(delivery.payload)
             });
             cluster.kill_node(verifiers[1]);
@@ -88,7 +107,7 @@ fn lose_snapshot_response(parameters: &ChainParameters) {
             let delay_ms = measure_resumption(cluster).await;
             assert!(
                 delay_ms <= 5_000,
-                "with lost_count {lost_count} and is_chunk_lost {is_chunk_lost}, a snapshot download stalls the shards for {delay_ms} ms"
+                "with the loss of {loss:?}, a snapshot download stalls the shards for {delay_ms} ms"
             );
         });
     }
