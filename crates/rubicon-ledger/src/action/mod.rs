@@ -528,6 +528,24 @@ impl SignedPayment {
         credits.iter().map(Recipient::from_bytes)
     }
 
+    /// The action's encoding in three parts, of which the second has its addresses with amounts.
+    #[cfg(feature = "executor")]
+    pub(crate) fn split_action(&self) -> (&[u8], &[[u8; RECIPIENT_BYTES]], &[u8]) {
+        let encoded = self.encoded_action();
+        let signer_bytes = usize::from(self.has_signer_list()) * (1 + size_of_val(self.signers()));
+        let bytes = &encoded.0[..encoded.0.len() - signer_bytes - size_of_val(self.signatures())];
+        let credits = with_action!(encoded, action => action.get_credits());
+        let (offset, count) = match credits {
+            [] => (1, usize::from(encoded.kind() == ActionKind::Authorize)),
+            _ => (
+                credits.as_ptr().addr() - bytes.as_ptr().addr(),
+                credits.len(),
+            ),
+        };
+        let (transfers, suffix) = bytes[offset..].split_at(count * RECIPIENT_BYTES);
+        (&bytes[..offset], transfers.as_chunks().0, suffix)
+    }
+
     /// What the action reserves in the sender's balance, besides its [debits](Self::sum_debits).
     #[inline(always)]
     pub fn get_held_amount(&self) -> u64 {

@@ -25,7 +25,7 @@ impl Recipient {
     }
 
     #[inline(always)]
-    pub(super) fn from_bytes(bytes: &[u8; RECIPIENT_BYTES]) -> Self {
+    pub(crate) fn from_bytes(bytes: &[u8; RECIPIENT_BYTES]) -> Self {
         Self {
             address: Address(*bytes.first_chunk().expect("a recipient has 40 bytes")),
             amount: u64::from_le_bytes(*bytes.last_chunk().expect("a recipient has 40 bytes")),

@@ -6,13 +6,18 @@
 //!          | payment*                                  wherever that is shorter
 //! senders  = account_index:number{sender_count}
 //! row      = is_changed:bit [flags:8 bits] (length:number payment, if flags == 0x80
+//!            | fields other, if flags & 16
 //!            | fields [transfer_count:number, if flags & 8] transfer{transfer_count} signature:64)
-//! transfer = is_repeated:bit [recipient_index:number] amount:number
+//! other    = has_named_counter:bit part transfer_count:number transfer{transfer_count} part
+//!            signer_count:number address{signer_count} signature:64{signer_count, or 1}
+//! part     = length:number bytes                        of the action, before and after its transfers
+//! transfer = address amount:number
+//! address  = is_repeated:bit [recipient_index:number]
 //! ```
 //!
 //! `senders` and `rows` are bit streams, in which each kind of number has its own [`NumberCode`]. The
 //! whole bytes of a row, such as its signature, are the next of `bytes`. A row with fields takes the next
-//! sender, and a transfer that is not repeated takes the next recipient. The recipients come last, so
+//! sender, and an address that is not repeated takes the next recipient. The recipients come last, so
 //! that the network can replace them by their indexes.
 
 use std::collections::hash_map::Entry;
@@ -31,13 +36,17 @@ use super::{
     get_entry, read_number,
 };
 use crate::{
-    MAX_PAYMENT_BYTES, SignedPayment, action::RECIPIENT_BYTES, content::check_range,
-    encode_payments, payment::SIGNATURE_BYTES,
+    MAX_PAYMENT_BYTES, Recipient, SignedPayment,
+    action::RECIPIENT_BYTES,
+    content::check_range,
+    encode_payments,
+    payment::{HAS_NAMED_COUNTER, HAS_SIGNERS, SIGNATURE_BYTES},
 };
 
 /// No payment starts with this byte.
 const COMPACT_TAG: u8 = 0x84;
 const HAS_TRANSFER_COUNT: u8 = 8;
+const IS_OTHER_ROW: u8 = 16;
 const PLAIN_ROW: u8 = 0x80;
 
 /// See [`Application::compress_batch`](rubicon_engine::Application::compress_batch).
@@ -52,11 +61,14 @@ pub(crate) fn compress_batch(payments: &[SignedPayment], sender_indexes: &[Optio
     let (mut fields, mut sender_count, mut plain_length) = (FieldCodec::default(), 0, 0);
     for (payment, index) in payments.iter().zip(sender_indexes) {
         plain_length += payment.as_bytes().len();
-        match index.filter(|_| has_compact_fields(payment)) {
+        match *index {
             Some(index) => {
                 sender_code.write_number(&mut senders, index.into());
                 sender_count += 1;
-                writer.write_row(&mut fields, payment);
+                match has_compact_fields(payment) {
+                    true => writer.write_row(&mut fields, payment),
+                    false => writer.write_other_row(&mut fields, payment),
+                }
             }
             None => writer.write_plain_row(payment),
         }
@@ -124,22 +136,54 @@ impl RowWriter {
         if has_transfer_count {
             self.write_number(Field::TransferCount, recipients.len() as u64);
         }
-        for recipient in recipients {
-            match self.recipient_indexes.entry(recipient.address) {
-                Entry::Occupied(entry) => {
-                    let index = *entry.get();
-                    self.bits.write_flag(true);
-                    self.write_number(Field::RecipientIndex, index.into());
-                }
-                Entry::Vacant(entry) => {
-                    entry.insert(self.recipients.len() as u32);
-                    self.recipients.push(recipient.address.0);
-                    self.bits.write_flag(false);
-                }
-            }
-            self.write_number(Field::Amount, recipient.amount);
-        }
+        recipients.for_each(|recipient| self.write_transfer(recipient));
         self.write_bytes(&payment.signature().0);
+    }
+
+    /// Writes a payment with another action, or with signers.
+    #[inline(never)]
+    fn write_other_row(&mut self, fields: &mut FieldCodec, payment: &SignedPayment) {
+        let flags = fields.compute_flags(payment);
+        self.write_flags(flags | IS_OTHER_ROW);
+        fields.write_fields(self, flags, payment);
+        self.bits.write_flag(payment.has_named_counter());
+        let (prefix, transfers, suffix) = payment.split_action();
+        self.write_number(Field::PrefixLength, prefix.len() as u64);
+        self.write_bytes(prefix);
+        self.write_number(Field::TransferCount, transfers.len() as u64);
+        (transfers.iter()).for_each(|bytes| self.write_transfer(Recipient::from_bytes(bytes)));
+        self.write_number(Field::SuffixLength, suffix.len() as u64);
+        self.write_bytes(suffix);
+        let signers = if payment.has_signer_list() {
+            payment.signers()
+        } else {
+            &[]
+        };
+        self.write_number(Field::SignerCount, signers.len() as u64);
+        (signers.iter()).for_each(|key| self.write_address(Address(*key)));
+        self.write_bytes(payment.signatures().as_flattened());
+    }
+
+    #[inline(always)]
+    fn write_transfer(&mut self, recipient: Recipient) {
+        self.write_address(recipient.address);
+        self.write_number(Field::Amount, recipient.amount);
+    }
+
+    #[inline(always)]
+    fn write_address(&mut self, address: Address) {
+        match self.recipient_indexes.entry(address) {
+            Entry::Occupied(entry) => {
+                let index = *entry.get();
+                self.bits.write_flag(true);
+                self.write_number(Field::RecipientIndex, index.into());
+            }
+            Entry::Vacant(entry) => {
+                entry.insert(self.recipients.len() as u32);
+                self.recipients.push(address.0);
+                self.bits.write_flag(false);
+            }
+        }
     }
 }
 
@@ -244,8 +288,12 @@ pub(crate) fn expand_batch(
         } else {
             let sender = (unused_senders.next())
                 .ok_or_else(|| describe_mismatch("sender_count", senders.len()))?;
+            let start = output.len();
             fields.expand_fields(&mut rows, flags, sender, &mut output)?;
-            rows.expand_transfers(flags, &mut output)?;
+            match flags & IS_OTHER_ROW {
+                0 => rows.expand_transfers(flags, &mut output)?,
+                _ => rows.expand_other_row(start, &mut output)?,
+            }
         }
         check_expanded_size(&output, max_bytes)?;
     }
@@ -300,17 +348,55 @@ impl RowReader<'_> {
             _ => convert_number(self.read_number(Field::TransferCount)?, "transfer count")?,
         };
         output.push(transfer_count);
-        for _ in 0..transfer_count {
-            let is_repeated = self.bits.read_flag();
-            let index = match is_repeated {
-                true => self.read_number(Field::RecipientIndex)?,
-                false => self.used_recipient_count as u64,
-            };
-            self.used_recipient_count += usize::from(!is_repeated);
-            output.extend_from_slice(get_entry(self.recipients, index)?);
-            output.extend_from_slice(&self.read_number(Field::Amount)?.to_le_bytes());
-        }
+        (0..transfer_count).try_for_each(|_| self.expand_transfer(output))?;
         output.extend_from_slice(self.bytes.read_array::<SIGNATURE_BYTES>()?);
+        Ok(())
+    }
+
+    /// Completes the payment at `start` of `output`, which so far ends with the tag of transfers.
+    #[inline(never)]
+    fn expand_other_row(&mut self, start: usize, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        output.pop();
+        output[start + 1] |= u8::from(self.bits.read_flag()) * HAS_NAMED_COUNTER;
+        self.expand_part(Field::PrefixLength, output)?;
+        let transfer_count: u8 =
+            convert_number(self.read_number(Field::TransferCount)?, "transfer count")?;
+        (0..transfer_count).try_for_each(|_| self.expand_transfer(output))?;
+        self.expand_part(Field::SuffixLength, output)?;
+        let signer_count: u8 =
+            convert_number(self.read_number(Field::SignerCount)?, "signer count")?;
+        if signer_count > 0 {
+            output[start + 1] |= HAS_SIGNERS;
+            output.push(signer_count);
+        }
+        (0..signer_count).try_for_each(|_| self.expand_address(output))?;
+        let signature_bytes = usize::from(signer_count.max(1)) * SIGNATURE_BYTES;
+        output.extend_from_slice(self.bytes.read_bytes(signature_bytes)?);
+        Ok(())
+    }
+
+    fn expand_part(&mut self, field: Field, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let length = convert_number(self.read_number(field)?, "action length")?;
+        output.extend_from_slice(self.bytes.read_bytes(length)?);
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn expand_transfer(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        self.expand_address(output)?;
+        output.extend_from_slice(&self.read_number(Field::Amount)?.to_le_bytes());
+        Ok(())
+    }
+
+    #[inline(always)]
+    fn expand_address(&mut self, output: &mut Vec<u8>) -> Result<(), DecodeError> {
+        let is_repeated = self.bits.read_flag();
+        let index = match is_repeated {
+            true => self.read_number(Field::RecipientIndex)?,
+            false => self.used_recipient_count as u64,
+        };
+        self.used_recipient_count += usize::from(!is_repeated);
+        output.extend_from_slice(get_entry(self.recipients, index)?);
         Ok(())
     }
 }

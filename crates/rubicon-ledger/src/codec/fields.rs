@@ -27,10 +27,10 @@ const HAS_NONCE: u8 = 32;
 const HAS_MAX_FEE: u8 = 64;
 const IS_MAX_FEE_CHANGED: u8 = 128;
 
-/// Whether [`FieldCodec`] restores `payment`: it writes no other action, no signers, and no `uses_key_sequence`.
+/// Whether [`FieldCodec`] and transfers restore `payment`: it has no other action, no signers and no named counter.
 #[inline]
 pub(super) fn has_compact_fields(payment: &SignedPayment) -> bool {
-    payment.is_transfer() && !payment.has_signer_list() && !payment.uses_key_sequence()
+    payment.is_transfer() && !payment.has_signer_list() && !payment.has_named_counter()
 }
 
 /// The kinds of numbers in a row.
@@ -44,6 +44,9 @@ pub(super) enum Field {
     TransferCount,
     RecipientIndex,
     Amount,
+    PrefixLength,
+    SuffixLength,
+    SignerCount,
     PaymentLength,
 }
 

@@ -1,14 +1,18 @@
 //! Compact batches and slices expand to their exact bytes, within a limit, whatever the input.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_engine::{AccountDirectory, Application};
 use rubicon_ledger::{
-    Action, PaymentContent, PaymentsApplication, PaymentsBlock, SignedPayment, encode_payments,
+    Action, PaymentContent, PaymentsApplication, PaymentsBlock, RandomActions, SignedPayment,
+    encode_payments,
 };
-use rubicon_types::{Hash, Limits, MAX_UNFINALIZED_BLOCKS, Slice};
+use rubicon_types::{Hash, Limits, MAX_UNFINALIZED_BLOCKS, Signature, Slice};
 
 use crate::{
+    delegation::{CONTROLLER, create_executor},
     formats::list_mutations,
     harness::{Chain, EXECUTOR, create_transfers, get_address, seal},
 };
@@ -111,6 +115,47 @@ fn transfer_with_the_key_sequence_expands_to_the_same_bytes() {
 }
 
 #[test]
+fn delegated_payments_expand_to_the_same_bytes_from_half_the_size() {
+    let (mut random, mut chain) = (
+        StdRng::seed_from_u64(1),
+        Chain::new(1, 4, create_executor(), &Limits::default()),
+    );
+    let (parties, mut payments) = ([0, 1, 2, 3].map(get_address), Vec::new());
+    for _ in 0..100 {
+        let actions = RandomActions {
+            parties: &parties,
+            controller: get_address(CONTROLLER),
+            max_amount: 1000,
+            time_ms: chain.time_ms,
+        };
+        for (index, address) in (0..).zip(parties) {
+            let account = chain.get_account(index).unwrap();
+            let (mut content, signer) =
+                actions.draw_payment(address, &account, |bound| random.random_range(0..bound));
+            (content.reference, content.nonce) = (Vec::new(), None);
+            let mut signers = vec![signer];
+            signers.extend(random.random_ratio(1, 20).then(|| get_address(10)));
+            signers.sort_unstable();
+            let signatures = Vec::from_iter(signers.iter().map(|key| Signature([key.0[31]; 64])));
+            let payment = content.seal_with_signers(&Hash::ZERO, &signers, |_| signatures);
+            chain.shards[0].pool.push(payment.unwrap());
+        }
+        payments.extend(chain.run_tick().remove(0).externals);
+    }
+    let kinds = BTreeSet::from_iter(payments.iter().map(|payment| payment.action_kind() as u8));
+    assert!(kinds.len() > 10, "{kinds:?}");
+    let (directory, plain) = (create_directory(&chain), encode_payments(&payments));
+    let batch = compress_batch(&directory, &payments);
+    assert!(
+        batch.len() < plain.len() / 2,
+        "{} of {} bytes",
+        batch.len(),
+        plain.len()
+    );
+    assert_eq!(expand_batch(&directory, &batch, usize::MAX), Some(plain));
+}
+
+#[test]
 fn nonce_adds_only_its_own_bytes_to_a_compact_batch() {
     let mut chain = Chain::new(1, 2, EXECUTOR, &Limits::default());
     let directory = &create_directory(&chain);
@@ -167,7 +212,7 @@ fn pack_bits(digits: &str) -> Vec<u8> {
 
 #[test]
 fn batch_matches_its_golden_bytes() {
-    let (directory, block) = create_fixture();
+    let (_, block) = create_fixture();
     let (signature, closure) = ([0; 64], block.externals[3].as_bytes());
     // The senders 0, 2 and 3.
     let senders = pack_bits("1 0010 0011");
@@ -193,7 +238,8 @@ fn batch_matches_its_golden_bytes() {
         &get_address(1).0,
         &get_address(4).0,
     ];
-    let batch = compress_batch(&directory, &block.externals);
+    let batch =
+        PaymentsApplication::compress_batch(&block.externals, &[Some(0), Some(2), Some(3), None]);
     assert_eq!(batch, expected.concat());
     assert_eq!(PaymentsApplication::count_batch_addresses(&batch), 2);
 }

@@ -16,10 +16,10 @@ use crate::harness::{Chain, EXECUTOR, OPENING_BALANCE, create_transfers, get_add
 const PAYER: u32 = 0;
 const PAYEE: u32 = 1;
 const OTHER: u32 = 2;
-const CONTROLLER: u32 = 100;
+pub const CONTROLLER: u32 = 100;
 const FEE: u64 = EXECUTOR.fee;
 
-fn create_executor() -> Payments {
+pub fn create_executor() -> Payments {
     let keys = vec![get_address(CONTROLLER)];
     Payments {
         controllers: Some(Controllers::from(&ControllerKeys { threshold: 1, keys })),

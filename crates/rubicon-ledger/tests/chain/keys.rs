@@ -101,8 +101,10 @@ fn id_covers_the_signers_and_every_signature_is_checked_and_committed() {
     assert_ne!(payments[0].id(), payments[1].id());
     assert!(verify_payments(&payments) && verify_payments_with_library(&payments));
     let batch = PaymentsApplication::compress_batch(&payments, &[Some(0); 2]);
-    assert_eq!(batch, encode_payments(&payments));
-    assert_eq!(decode_payments(&Hash::ZERO, batch).unwrap(), payments);
+    let plain =
+        PaymentsApplication::expand_batch(&batch, &[content.sender; 2], usize::MAX).unwrap();
+    assert_eq!(plain, encode_payments(&payments));
+    assert_eq!(decode_payments(&Hash::ZERO, plain).unwrap(), payments);
 
     let bytes = payments[0].as_bytes();
     assert_eq!(
