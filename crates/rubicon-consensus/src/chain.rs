@@ -8,7 +8,7 @@ use std::{
     },
 };
 
-use crate::{committed::CommittedChain, node::Node};
+use crate::{committed::CommittedChain, node::Node, schedule::Schedule};
 
 /// Adds one epoch's members, mailbox and task scope to the [`CommittedChain`].
 pub(crate) struct Chain {
@@ -34,12 +34,14 @@ impl Chain {
         }
     }
 
+    /// The leaders according to the head.
+    pub fn get_schedule(&self) -> Schedule {
+        self.node.members.get_schedule(&self.get_head().state)
+    }
+
     /// The leader of the view after the head's.
     pub fn get_leader(&self) -> u16 {
-        self.node
-            .members
-            .schedule
-            .get_leader(self.get_head().view + 1)
+        self.get_schedule().get_leader(self.get_head().view + 1)
     }
 
     /// Whether this process is a validator that has started voting.

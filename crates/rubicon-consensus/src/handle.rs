@@ -294,7 +294,7 @@ impl MasterChain {
             && state.accepts_statement(&statement)
         {
             let payload = bytes::Bytes::from(encode(&statement));
-            for leader in (members.schedule).list_statement_recipients(chain.get_head().view) {
+            for leader in (chain.get_schedule()).list_statement_recipients(chain.get_head().view) {
                 let recipient = members.get_node(leader);
                 (chain.network).send(recipient, Channel::SyncStatement, payload.clone());
             }

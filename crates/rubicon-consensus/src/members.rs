@@ -38,7 +38,8 @@ pub(crate) struct Members {
     pub verifier: ConsensusVerifier,
     /// Verifies the final blocks of `epoch` and of those before it.
     pub finality: FinalityVerifier,
-    pub schedule: Schedule,
+    /// The schedule without exclusions.
+    rotation: Schedule,
     /// The consensus process of each validator, by validator index.
     pub validator_nodes: Vec<NodeId>,
     pub collator_nodes: Vec<NodeId>,
@@ -86,7 +87,7 @@ impl Members {
             .iter_starts_after(epoch.number().saturating_sub(1))
             .next())
         .map(|approved| &approved.start);
-        let schedule = match start.filter(|start| start.reason == StartReason::Reconfiguration) {
+        let rotation = match start.filter(|start| start.reason == StartReason::Reconfiguration) {
             Some(start) => Schedule::for_successor(start.previous_id, validator_count),
             None => Schedule::new(epoch.id, validator_count),
         };
@@ -109,7 +110,7 @@ impl Members {
                 .position(|id| *id == local_id && is_complete))
             .map(|index| index as u16),
             verifier: ConsensusVerifier::new(&epoch),
-            schedule,
+            rotation,
             validator_nodes,
             collator_nodes,
             former_nodes,
@@ -148,9 +149,9 @@ impl Members {
         self.local_validator == Some(validator)
     }
 
-    /// Whether the local process is the leader of `view`.
-    pub fn leads_view(&self, view: u64) -> bool {
-        self.is_local(self.schedule.get_leader(view))
+    /// The leaders according to the final `state`.
+    pub fn get_schedule(&self, state: &MasterState) -> Schedule {
+        (self.rotation).with_exclusions(state.get_exclusions(self.epoch.number()))
     }
 
     pub fn get_role(&self, node: NodeId) -> Option<Role> {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
-    CompactBlock, FinalMasterBlock, MasterBlock, MasterState, ProvenBlock, QuorumCertificate,
-    TickVote, VoteSubject,
+    CompactBlock, FinalMasterBlock, LatenessReport, MasterBlock, MasterState, ProvenBlock,
+    QuorumCertificate, TickVote, VoteSubject,
 };
 use rubicon_types::{Hash, Header, Signature, decode};
 
@@ -32,6 +32,8 @@ pub(crate) enum ConsensusMessage {
     Certificate(QuorumCertificate),
     /// A proposal without the headers that the recipient has voted for.
     CompactProposal(Vote, Box<CompactBlock>, Vec<u16>),
+    /// A window, and the origin's report for it.
+    LatenessReport(u64, LatenessReport),
 }
 
 /// From the leader and the collectors to collators.
@@ -100,7 +102,7 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
         | ConsensusMessage::CompactProposal(vote, ..)
         | ConsensusMessage::CollectedVote(vote)
         | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
-        ConsensusMessage::Certificate(_) => None,
+        ConsensusMessage::Certificate(_) | ConsensusMessage::LatenessReport(..) => None,
     }
 }
 
@@ -120,12 +122,20 @@ pub fn decode_tick_vote(payload: &[u8]) -> Option<TickVote> {
 /// A request from one validator to another. On the wire, the requester's epoch precedes it.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) enum PeerRequest {
-    /// The response is a `bool`: whether the peer votes.
+    /// The response is a [`ProbeResponse`].
     Probe,
     /// The response is a [`RecoveryQueryResponse`]. The fields are the requester's own.
     RecoveryQuery { view: u64, finalized_view: u64 },
     /// The response is an `Option<MasterBlock>`: the unfinalized block with this hash.
     GetProposal(Hash),
+}
+
+/// What a validator claims about its fitness to lead.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProbeResponse {
+    pub is_voting: bool,
+    /// Its usual time from a tick to its vote for most of that tick's blocks.
+    pub vote_delay_ms: u64,
 }
 
 /// What a starting validator learns from one peer.

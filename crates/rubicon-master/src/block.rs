@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{EpochConfig, Hash, Header, ShardId, SignedConfigChange, merkle};
 
-use crate::{CertifiedHeader, EpochEnd, Readiness, TickVoteBundle};
+use crate::{CertifiedHeader, EpochEnd, Readiness, ScheduleUpdate, TickVoteBundle};
 
 /// Lists newly certified shard blocks. Finalizing it makes them final.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -28,6 +28,8 @@ pub struct MasterBlock {
     pub tick_votes: TickVoteBundle,
     /// The change that this block makes the chain's next revision.
     pub config_change: Option<Arc<SignedConfigChange>>,
+    /// The reports that set the next leaders.
+    pub schedule_update: Option<Arc<ScheduleUpdate>>,
     /// Present if this is the last block of its epoch.
     pub epoch_end: Option<Arc<EpochEnd>>,
 }
@@ -48,7 +50,7 @@ pub struct BlockSummary {
     /// The Merkle root of the headers' hashes.
     pub headers_root: Hash,
     /// The hash of the headers' signers and times, the readiness statements, the tick votes and
-    /// any configuration change or epoch end.
+    /// any configuration change, schedule update or epoch end.
     pub evidence_hash: Hash,
     /// [`MasterBlock::state_hash`].
     pub state_hash: Hash,
@@ -143,6 +145,7 @@ impl MasterBlock {
             &self.readiness,
             &self.tick_votes,
             &self.config_change,
+            &self.schedule_update,
         );
         let hash = Hash::of_value("rubicon/master-evidence", &evidence);
         (self.epoch_end.as_ref()).map_or(hash, |end| {

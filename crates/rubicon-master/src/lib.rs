@@ -18,6 +18,7 @@ mod compact_block;
 mod congestion;
 mod consensus_vote;
 mod epoch_end_proof;
+mod exclusions;
 mod finality;
 mod fork;
 mod forwarders;
@@ -52,6 +53,10 @@ pub use compact_block::CompactBlock;
 pub use congestion::{Congested, Congestion, CongestionReason, ForwarderLookup};
 pub use consensus_vote::{ConsensusVerifier, Proposal, QuorumCertificate, VoteSubject};
 pub use epoch_end_proof::create_reconfiguration_start;
+pub use exclusions::{
+    Exclusions, LAST_UPDATE_OFFSET, LatenessReport, MAX_REPORTING_VALIDATORS, ScheduleUpdate,
+    WINDOW_VIEW_COUNT, find_updated_window,
+};
 pub use finality::{Finality, FinalityError, FinalityVerifier};
 pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};
 pub use forwarders::ForwarderTable;

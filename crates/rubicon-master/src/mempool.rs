@@ -201,6 +201,18 @@ impl Mempool {
         parent: &MasterState,
         now_ms: u64,
     ) -> (MasterBlock, MasterState) {
+        let content = self.select_content(config, parent, now_ms);
+        (parent.complete_block(config, now_ms, content))
+            .expect("select_chain applies the transition's checks")
+    }
+
+    /// The headers and the evidence of that block, for [`MasterState::complete_block`].
+    pub fn select_content(
+        &self,
+        config: &Arc<BaseConfig>,
+        parent: &MasterState,
+        now_ms: u64,
+    ) -> MasterBlock {
         let shards = self.shards.iter().zip(&parent.shards);
         let chains = shards.flat_map(|(shard, entry)| shard.select_chain(entry, parent.height));
         let blocks = Vec::from_iter(
@@ -226,15 +238,13 @@ impl Mempool {
             .filter(|signed| parent.prepare_handover(config, &signed.change).is_ok());
         let epoch_end = (self.statements.create_epoch_end(config, parent))
             .filter(|_| config_change.is_none() && self.is_epoch_end_due(parent, &headers, now_ms));
-        let content = MasterBlock {
+        MasterBlock {
             headers,
             readiness,
             tick_votes: bundle,
             config_change,
             epoch_end,
             ..MasterBlock::default()
-        };
-        (parent.complete_block(config, now_ms, content))
-            .expect("select_chain applies the transition's checks")
+        }
     }
 }

@@ -8,7 +8,8 @@ use rubicon_types::{
 };
 
 use crate::{
-    CertifiedHeader, Failover, Handover, LiveClock, MasterBlock, Outages, Readiness, congestion,
+    CertifiedHeader, Exclusions, Failover, Handover, LiveClock, MasterBlock, Outages, Readiness,
+    congestion,
     outages::{MIN_OUTAGE_MS, set_branch_tag},
     ownership::{OUTAGE_GAP_MS, OwnershipContext, ReadinessEffect},
 };
@@ -56,6 +57,8 @@ pub struct MasterState {
     pub revisions: Revisions,
     /// The members that join and leave.
     pub handover: Arc<Handover>,
+    /// The validators of `config` that do not lead.
+    pub exclusions: Exclusions,
 }
 
 /// A master block does not follow from a state.
@@ -114,6 +117,7 @@ impl MasterState {
             config: Arc::new((&genesis.config).into()),
             revisions: Revisions::default(),
             handover: Arc::default(),
+            exclusions: Exclusions::default(),
         }
     }
 
@@ -136,12 +140,21 @@ impl MasterState {
             config,
             revisions,
             handover,
+            exclusions,
         } = self;
         let fields = (height, time_ms, clock, shards, congested_forwarders);
         Hash::of_value(
             "rubicon/master-state",
-            &(fields, outages, config, revisions, handover),
+            &(fields, outages, config, revisions, handover, exclusions),
         )
+    }
+
+    /// The validators that do not lead in `epoch`. An earlier epoch's exclusions do not carry over.
+    pub fn get_exclusions(&self, epoch: u32) -> Exclusions {
+        match epoch == self.config.epoch {
+            true => self.exclusions.clone(),
+            false => Exclusions::default(),
+        }
     }
 
     /// Whether this is the state after `block`.
@@ -274,8 +287,13 @@ impl MasterState {
             height: block.height,
             time_ms: block.time_ms,
             config: Arc::clone(config),
+            exclusions: self.get_exclusions(config.epoch),
             ..self.clone()
         };
+        if let Some(update) = &block.schedule_update {
+            let exclusions = (next.exclusions).apply_update(config.validators.len(), update);
+            next.exclusions = exclusions.map_err(create_error)?;
+        }
         next.clock.advance(block.height, gap_ms);
         if let Some(signed) = &block.config_change {
             let handover = self.prepare_handover(config, &signed.change);
@@ -323,6 +341,7 @@ impl MasterState {
         }
         if let Some(end) = &block.epoch_end {
             next.activate_epoch(end);
+            next.exclusions = Exclusions::default();
         }
         next.congested_forwarders = congestion::find_congested_forwarders(&next, block);
         Ok(next)

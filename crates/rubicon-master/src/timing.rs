@@ -81,9 +81,13 @@ pub struct Timing {
     pub probe_interval_ms: u64,
     /// A leader that takes longer to answer is suspected.
     pub probe_timeout_ms: u64,
+    /// A validator whose round trip and vote delay exceed the median by this much is reported as late.
+    pub lateness_margin_ms: u64,
+    /// The longest supported round trip.
+    pub max_round_trip_ms: u64,
     /// The most that round trips add to any timeout.
     pub max_round_trip_allowance_ms: u64,
-    /// The time between two keepalives to one validator.
+    /// The time between two keepalives, or probes, to a validator that is not about to lead.
     pub keepalive_interval_ms: u64,
     /// A time without finality that suggests to a starting validator that the others lack a quorum.
     pub stall_timeout_ms: u64,
@@ -128,6 +132,8 @@ impl Timing {
             nullify_interval_ms: 200,
             probe_interval_ms: 500,
             probe_timeout_ms: 400,
+            lateness_margin_ms: 50,
+            max_round_trip_ms: 500,
             max_round_trip_allowance_ms: 3_000,
             keepalive_interval_ms: 10_000,
             stall_timeout_ms: 2 * tick_ms + 300,

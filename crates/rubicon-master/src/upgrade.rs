@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use rubicon_types::{BaseConfig, Hash, Header, JoinedProcesses, Revisions, ShardAssignment};
 
 use crate::{
-    CertifiedHeader, Failover, FinalMasterBlock, FinalityProof, Handover, LiveClock,
+    CertifiedHeader, Exclusions, Failover, FinalMasterBlock, FinalityProof, Handover, LiveClock,
     MAX_HEADERS_PER_SHARD, MasterBlock, MasterState, Outages, ShardEntry, SignerSet,
     TransitionError,
 };
@@ -84,6 +84,7 @@ impl OldChainEnd {
                 .map(create_entry)
                 .collect(),
             congested_forwarders: BTreeMap::new(),
+            exclusions: Exclusions::default(),
             outages: Outages::from_iter(self.resumptions.iter().copied()),
             config: Arc::clone(config),
             revisions: self.revisions.clone(),

@@ -37,7 +37,7 @@ impl ConsensusDriver {
         *shared_journal.lock() = Some(journal);
         let driver = Self {
             chain: Arc::clone(chain),
-            engine: Engine::start(&chain.node, recovery.find_finalization()),
+            engine: Engine::start(chain, recovery.find_finalization()),
             journal: shared_journal,
             store,
         };
@@ -128,7 +128,7 @@ async fn probe_leader(node: Arc<Node>, leader: u16, timeout: Duration) -> ProbeR
     ProbeResult {
         leader,
         was_connected: node.network.is_connected(node.members.get_node(leader)),
-        is_voting: node.request_peer(leader, PeerRequest::Probe, timeout).await,
+        response: node.request_peer(leader, PeerRequest::Probe, timeout).await,
         round_trip_ms: node.monotonic_ms() - start_ms,
     }
 }

@@ -30,6 +30,7 @@ impl Automaton for Callbacks {
     async fn propose(&mut self, context: Self::Context) -> oneshot::Receiver<Digest> {
         let create_event = move |call| ConsensusEvent::ProposalRequested {
             call,
+            view: context.round.view().get(),
             parent_hash: Hash(context.parent.1.0),
         };
         self.0.start_call(Caller::Proposal, create_event).await

@@ -19,11 +19,7 @@ use commonware_runtime::buffer::paged::CacheRef;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
 use rubicon_master::QuorumCertificate;
 
-use crate::{
-    message::Vote,
-    node::{MIN_RESPONSE_TIMEOUT, Node},
-    schedule::Schedule,
-};
+use crate::{chain::Chain, message::Vote, node::MIN_RESPONSE_TIMEOUT};
 use blocker::MutingBlocker;
 use callbacks::Callbacks;
 use context::EngineContext;
@@ -41,7 +37,8 @@ pub(crate) struct Engine {
 
 impl Engine {
     /// Starts an engine in the view after `finalization`, or in view 1.
-    pub fn start(node: &Arc<Node>, finalization: Option<&QuorumCertificate>) -> Self {
+    pub fn start(chain: &Arc<Chain>, finalization: Option<&QuorumCertificate>) -> Self {
+        let node = &chain.node;
         let floor = match finalization.map(convert_certificate) {
             Some(simplex_types::Certificate::Finalization(finalization)) => {
                 Floor::Finalized(finalization)
@@ -52,7 +49,7 @@ impl Engine {
         let blocker = MutingBlocker::new(node);
         let config = simplex::Config {
             scheme: Scheme::new(node),
-            elector: node.members.schedule.clone(),
+            elector: Elector(Arc::clone(chain)),
             blocker: blocker.clone(),
             automaton: callbacks.clone(),
             relay: callbacks.clone(),
@@ -102,7 +99,12 @@ impl Engine {
     }
 }
 
-impl elector::Config<Scheme> for Schedule {
+/// The engine asks once for each view's leader, when it has the previous view's certificate. If the head
+/// then lacks a schedule update, this validator may ignore that view's proposal.
+#[derive(Clone)]
+struct Elector(Arc<Chain>);
+
+impl elector::Config<Scheme> for Elector {
     type Elector = Self;
 
     fn build(self, _: &Set<Identity>) -> Self {
@@ -110,7 +112,7 @@ impl elector::Config<Scheme> for Schedule {
     }
 }
 
-impl elector::Elector<Scheme> for Schedule {
+impl elector::Elector<Scheme> for Elector {
     type Mode = elector::Dynamic;
 
     fn terms(&self) -> elector::Terms {
@@ -118,6 +120,6 @@ impl elector::Elector<Scheme> for Schedule {
     }
 
     fn elect(&self, round: Round, _: elector::Input<'_, Scheme, Self>) -> Participant {
-        Participant::new(self.get_leader(round.view().get()).into())
+        Participant::new(self.0.get_schedule().get_leader(round.view().get()).into())
     }
 }

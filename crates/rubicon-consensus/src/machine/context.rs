@@ -7,7 +7,7 @@ use std::{
 
 use borsh::BorshSerialize;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rubicon_master::MasterBlock;
+use rubicon_master::{MasterBlock, TIMING};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{MonotonicMs, NodeId, TICK_MS, encode};
@@ -17,17 +17,19 @@ use super::{
     event::{Event, Now},
     round_trip::RoundTripEstimator,
 };
-use crate::{head::Head, members::Members};
+use crate::{head::Head, members::Members, schedule::Schedule};
 
 pub(super) struct Context {
     pub members: Arc<Members>,
     pub now: Now,
     /// Only [`FinalChain`](super::final_chain::FinalChain) changes it.
     pub head: Head,
+    /// The leaders according to `head`.
+    pub schedule: Schedule,
     pub is_clock_set: bool,
     pub is_log_complete: bool,
     pub unreachable_validators: BTreeSet<u16>,
-    /// The upcoming leaders that failed their last probe. Only validators probe.
+    /// The validators that failed their last probe. Only validators probe.
     pub suspects: BTreeSet<u16>,
     /// The view that the last notarization or nullification has begun.
     pub entered_view: u64,
@@ -51,6 +53,7 @@ impl Context {
         seed: u64,
     ) -> Self {
         Self {
+            schedule: members.get_schedule(&head.state),
             members,
             now,
             head,
@@ -98,8 +101,10 @@ impl Context {
 
     /// Whether `validator` is probably unable to lead or to collect votes.
     pub fn is_suspected(&self, validator: u16) -> bool {
-        !self.members.is_local(validator)
-            && (!self.is_reachable(validator) || self.suspects.contains(&validator))
+        // The network's timeout for silence is fixed. At longer round trips, only the probes count.
+        let is_disconnected = !self.is_reachable(validator)
+            && self.round_trip.get_allowance_ms(1) <= TIMING.max_round_trip_ms;
+        !self.members.is_local(validator) && (is_disconnected || self.suspects.contains(&validator))
     }
 
     /// The highest view that a verified certificate shows to be entered.
@@ -109,7 +114,12 @@ impl Context {
 
     /// The leader of [`Self::get_view`].
     pub fn get_leader(&self) -> u16 {
-        self.members.schedule.get_leader(self.get_view())
+        self.schedule.get_leader(self.get_view())
+    }
+
+    /// Whether the local process is the leader of `view`.
+    pub fn leads_view(&self, view: u64) -> bool {
+        self.members.is_local(self.schedule.get_leader(view))
     }
 
     /// Returns whether the monotonic clock has reached `deadline_ms`. If not, requests a timeout then.

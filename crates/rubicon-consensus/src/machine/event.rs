@@ -11,7 +11,7 @@ use rubicon_network::Channel;
 use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, SignedConfigChange};
 
 use super::rejoin::{Recovery, RecoveryQuery};
-use crate::message::{Checkpoint, Update};
+use crate::message::{Checkpoint, ProbeResponse, Update};
 
 /// A reading of the process's clocks.
 #[derive(Clone, Copy, Debug, Default)]
@@ -73,6 +73,7 @@ pub(crate) enum ConsensusEvent {
     /// The engine needs the hash of a new block.
     ProposalRequested {
         call: CallId,
+        view: u64,
         parent_hash: Hash,
     },
     /// The engine needs to know whether this validator accepts a proposal.
@@ -186,8 +187,14 @@ pub(crate) struct AncestorRequest {
 pub(crate) struct ProbeResult {
     pub leader: u16,
     /// `None` if the request has failed.
-    pub is_voting: Option<bool>,
+    pub response: Option<ProbeResponse>,
     pub round_trip_ms: u64,
     /// If not, `round_trip_ms` may include a handshake or the end of a partition.
     pub was_connected: bool,
+}
+
+impl ProbeResult {
+    pub fn is_voting(&self) -> bool {
+        self.response.is_some_and(|response| response.is_voting)
+    }
 }

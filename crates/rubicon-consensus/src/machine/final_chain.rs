@@ -119,6 +119,7 @@ impl FinalChain {
             self.recent_blocks.truncate(RECENT_BLOCK_COUNT - 1);
             self.recent_blocks.push_front(Arc::clone(&checkpoint.block));
             context.head = Head::new(&context.members.epoch, checkpoint);
+            context.schedule = context.members.get_schedule(&context.head.state);
             context.push_action(match context.has_epoch_ended() {
                 true => Action::EndEpoch(context.head.clone()),
                 false => Action::Commit(context.head.clone()),

@@ -83,7 +83,7 @@ impl Follower {
         };
         let views = context.head.view + 1..compute_window_end(context.get_view());
         if LeaderMessage::decode_proposal_view(payload).is_some_and(|view| {
-            !views.contains(&view) || sender != context.members.schedule.get_leader(view)
+            !views.contains(&view) || sender != context.schedule.get_leader(view)
         }) {
             return;
         }

@@ -27,7 +27,7 @@ impl Keepalive {
         }
         self.send_at_ms = context.schedule_timeout(TICK_MS);
         let (members, now_ms) = (&context.members, context.now.monotonic_ms);
-        let list_leaders = || members.schedule.list_next_leaders(context.get_view());
+        let list_leaders = || context.schedule.list_next_leaders(context.get_view());
         if self.pending_validators.is_empty() && now_ms >= self.next_round_at_ms {
             self.pending_validators = list_leaders().collect();
             self.next_round_at_ms = now_ms + TIMING.keepalive_interval_ms;

@@ -21,7 +21,7 @@ pub(super) fn select_site_collectors(
 ) -> Vec<u16> {
     let members = &context.members;
     let get_site = |validator: u16| members.validator_sites.get(usize::from(validator));
-    let mut sites = BTreeSet::from_iter(get_site(members.schedule.get_leader(view)));
+    let mut sites = BTreeSet::from_iter(get_site(context.schedule.get_leader(view)));
     candidates
         .filter(|&validator| get_site(validator).is_some_and(|site| sites.insert(site)))
         .take((members.site_count - 1).min(MAX_SITE_COLLECTORS))
@@ -30,7 +30,7 @@ pub(super) fn select_site_collectors(
 
 /// The first unsuspected upcoming leader in each site other than that of the leader of `view`.
 pub(super) fn list_site_collectors(context: &Context, view: u64) -> Vec<u16> {
-    let leaders = context.members.schedule.list_next_leaders(view);
+    let leaders = context.schedule.list_next_leaders(view);
     let candidates = leaders.filter(|&leader| !context.is_suspected(leader));
     select_site_collectors(context, view, candidates)
 }
@@ -38,7 +38,7 @@ pub(super) fn list_site_collectors(context: &Context, view: u64) -> Vec<u16> {
 /// The recipients of a nullify vote for `view`.
 pub(super) fn list_nullify_collectors(context: &Context, view: u64) -> Vec<u16> {
     // After a restart, every peer may still be suspected from before it began to vote.
-    let mut collectors = Vec::from_iter(context.members.schedule.list_next_leaders(view));
+    let mut collectors = Vec::from_iter(context.schedule.list_next_leaders(view));
     collectors.sort_by_key(|&leader| context.is_suspected(leader));
     collectors.truncate(NULLIFY_COLLECTOR_COUNT);
     append_site_collectors(context, view, collectors)
@@ -55,7 +55,7 @@ pub(super) fn list_proposers(context: &Context) -> Vec<u16> {
         // A follower sees no notarization, so its view can be one behind.
         (_, None) => 2,
     };
-    let successors = (context.members.schedule.list_next_leaders(view))
+    let successors = (context.schedule.list_next_leaders(view))
         .filter(|&successor| successor != leader && !context.is_suspected(successor));
     let proposers = Vec::from_iter([leader].into_iter().chain(successors.take(successor_count)));
     append_site_collectors(context, view, proposers)

@@ -67,6 +67,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[9c402eaf6248, 15c2b7f32ee8, b9932eb9b656, c6e5c90a503f]"
+        "[a911f237c827, b5e4fc76d4cc, eaea1a85b258, c6e5c90a503f]"
     );
 }

@@ -4,6 +4,7 @@ mod certificates;
 mod congestion;
 mod encoding;
 mod epochs;
+mod exclusions;
 mod fixture;
 mod forks;
 mod handover;

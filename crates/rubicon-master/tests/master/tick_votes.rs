@@ -304,7 +304,7 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.common_blocks.iter_mut()).for_each(|block| block.1 = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[e40d210e57b2, c30919bdffff]");
+    assert_eq!(format!("{digests:?}"), "[0d984a0188c4, ad2da69cba20]");
 }
 
 #[test]

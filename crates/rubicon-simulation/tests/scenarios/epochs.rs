@@ -327,17 +327,19 @@ pub(crate) fn set_latency(cluster: &Cluster, latency_ms: u64) {
 
 #[test]
 fn timeouts_adapt_to_a_sudden_round_trip_above_the_probe_timeout() {
-    run_scenario(14, create_tiny_parameters(), async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        set_latency(cluster, 400);
-        cluster.sleep_ms(6_000).await;
-        let count_nullified = || cluster.get_event_count("master view nullified");
-        let (expected_count, height) = (count_nullified(), cluster.get_master_state().height);
-        cluster.sleep_ms(15_000).await;
-        assert_eq!(count_nullified(), expected_count);
-        assert!(cluster.get_master_state().height >= height + 10);
-        set_latency(cluster, 1);
-    });
+    for seed in 11..=16 {
+        run_scenario(seed, create_tiny_parameters(), async |cluster| {
+            cluster.wait_for_blocks(4, 10_000).await;
+            set_latency(cluster, 400);
+            cluster.sleep_ms(6_000).await;
+            let count_nullified = || cluster.get_event_count("master view nullified");
+            let (expected_count, height) = (count_nullified(), cluster.get_master_state().height);
+            cluster.sleep_ms(15_000).await;
+            assert_eq!(count_nullified(), expected_count);
+            assert!(cluster.get_master_state().height >= height + 10);
+            set_latency(cluster, 1);
+        });
+    }
 }
 
 #[test]

@@ -14,10 +14,10 @@ use rubicon_ledger::{
     verify_trace,
 };
 use rubicon_master::{
-    Committees, FinalMasterBlock, FinalityVerifier, MasterBlock, MasterState, StateProof,
-    SyncStatement,
+    Committees, FinalMasterBlock, FinalityVerifier, LatenessReport, MasterBlock, MasterState,
+    StateProof, SyncStatement,
 };
-use rubicon_simulation::{ChainParameters, Cluster, MemberChange, Traffic, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Fault, MemberChange, Traffic, run_scenario};
 use rubicon_types::{
     ApprovedEpochStart, EpochStart, Genesis, ShardId, StartReason, decode, encode,
 };
@@ -29,9 +29,10 @@ const HEX_LINE_BYTES: usize = 48;
 type BlockFilter = fn(&MasterBlock) -> bool;
 
 /// The name of each stored master block, and what it must contain.
-const MASTER_BLOCKS: [(&str, BlockFilter); 3] = [
+const MASTER_BLOCKS: [(&str, BlockFilter); 4] = [
     ("readiness", |block| !block.readiness.is_empty()),
     ("config_change", |block| block.config_change.is_some()),
+    ("schedule_update", |block| block.schedule_update.is_some()),
     ("epoch_end", |block| block.epoch_end.is_some()),
 ];
 
@@ -166,12 +167,14 @@ fn check_shard_samples(genesis: &Arc<Genesis>) {
     assert!((verified.unwrap().decide_payment(&block.externals[0])).is_some());
 }
 
-/// Stores the blocks of a failover and of a change of members, and a recovery after them.
+/// Stores the blocks of a failover, of an exclusion and of a change of members, and a recovery after them.
 async fn write_master_samples(cluster: &Cluster) {
     let owner = cluster.get_owner(SOURCE);
     cluster.kill_node(owner);
     cluster.wait_for_blocks(4, 20_000).await;
     cluster.start_node(owner);
+    let absent = &cluster.chain.list_verifiers(SOURCE)[3..];
+    cluster.inject_fault(absent, Fault::Pause, 8_000).await;
     change_epoch(cluster, &[MemberChange::ReplaceCollator(1)]).await;
     let verifiers = cluster.chain.list_verifiers(SOURCE);
     let node = cluster.get_node(verifiers[0]).unwrap();
@@ -225,6 +228,13 @@ fn check_master_samples(genesis: &Arc<Genesis>) {
         }
         if let Some(change) = &block.config_change {
             parent.verify_change(genesis, &epoch, change).unwrap();
+        }
+        if let Some(update) = &block.schedule_update {
+            assert!(LatenessReport::verify_batch(
+                &epoch,
+                update.window,
+                &update.reports
+            ));
         }
         if let Some(end) = &block.epoch_end {
             assert!(SyncStatement::verify_batch(&epoch.id, &end.statements));

@@ -1,6 +1,6 @@
 //! Master leaders that are slow, silent or in a lost site.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use rubicon_network::Channel;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
@@ -213,6 +213,83 @@ fn bare_quorum_starts_the_master_chain_within_five_seconds() {
                 .await;
             let has_block = || cluster.get_master_state().height > 0;
             (cluster.wait_until("the master chain starts", 5_000, has_block)).await;
+        });
+    }
+}
+
+/// The leaders that the most advanced process expects during `duration_ms`.
+async fn collect_leaders(cluster: &Cluster, duration_ms: u64) -> BTreeSet<NodeId> {
+    let mut leaders = BTreeSet::new();
+    for _ in 0..duration_ms / 50 {
+        cluster.sleep_ms(50).await;
+        leaders.extend(cluster.find_leader());
+    }
+    leaders
+}
+
+fn create_seven_validators() -> ChainParameters {
+    ChainParameters {
+        validator_count: 7,
+        committee_size: 7,
+        ..ChainParameters::default()
+    }
+}
+
+#[test]
+fn slow_and_silent_validators_stop_leading_until_they_recover() {
+    for seed in 1..=3 {
+        run_scenario(seed, create_seven_validators(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            let slow_network = cluster.get_node(verifiers[0]).unwrap().network;
+            slow_network.set_send_delay(Duration::from_millis(100));
+            cluster.start_fault(&verifiers[1..2], Fault::Pause, 75_000);
+            cluster.sleep_ms(15_000).await;
+            // This outlasts an exclusion, which must be renewed.
+            let count_nullified = || cluster.get_event_count("master view nullified");
+            let nullified_count = count_nullified();
+            let (leaders, (times, period_ms)) = futures::join!(
+                collect_leaders(cluster, 55_000),
+                record_fault(cluster, &[], async {}, 50_000)
+            );
+            assert_eq!(Vec::from_iter(leaders), verifiers[2..]);
+            assert_eq!(count_nullified(), nullified_count);
+            let finality_ms = times.list_finality_times(&period_ms).get_percentile_ms(100);
+            assert!(finality_ms < 100, "a block took {finality_ms} ms");
+            slow_network.set_send_delay(Duration::ZERO);
+            cluster.sleep_ms(20_000).await;
+            let leaders = collect_leaders(cluster, 6_000).await;
+            assert_eq!(Vec::from_iter(leaders), verifiers);
+        });
+    }
+}
+
+/// Two excluded validators and three others are exactly a quorum. One of those has just restarted.
+#[test]
+fn chain_continues_when_kept_leaders_fail_and_excluded_validators_are_needed() {
+    for (seed, is_wiped) in [(1, false), (2, true), (3, false), (4, true)] {
+        run_scenario(seed, create_seven_validators(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let verifiers = cluster.chain.list_verifiers(SOURCE);
+            for &id in &verifiers[..2] {
+                let network = cluster.get_node(id).unwrap().network;
+                network.set_send_delay(Duration::from_millis(80));
+            }
+            cluster.sleep_ms(15_000).await;
+            let leaders = collect_leaders(cluster, 6_000).await;
+            assert_eq!(Vec::from_iter(leaders), verifiers[2..]);
+            let fault = if is_wiped {
+                Fault::WipeDisk
+            } else {
+                Fault::PowerLoss
+            };
+            cluster.inject_fault(&verifiers[2..3], fault, 100).await;
+            cluster.sleep_ms(3_000).await;
+            let (lost_nodes, duration_ms) = (&verifiers[5..], 30_000);
+            let fault = cluster.inject_fault(lost_nodes, Fault::Pause, duration_ms);
+            let (times, period_ms) = record_fault(cluster, &[], fault, duration_ms).await;
+            let gap_ms = times.list_gaps(&period_ms).get_percentile_ms(100);
+            assert!(gap_ms <= 3_000, "a gap of {gap_ms} ms");
         });
     }
 }

@@ -20,7 +20,7 @@ use crate::{
 
 impl Fixture {
     /// Creates the child of the head from `content`, with a finalization in `view`.
-    fn complete_block(&self, view: u64, content: MasterBlock) -> Checkpoint {
+    pub(super) fn complete_block(&self, view: u64, content: MasterBlock) -> Checkpoint {
         let (config, now_ms) = (&self.members.epoch.config, self.get_now().chain_ms);
         let (block, state) = self
             .get_state()
@@ -39,7 +39,7 @@ impl Fixture {
     }
 
     /// Commits, in view 1, a block that prepares an epoch with the same members.
-    fn prepare_epoch(&mut self) {
+    pub(super) fn prepare_epoch(&mut self) {
         let mut change = ConfigChange::new(&self.members.epoch, &self.get_state().revisions);
         change.next.epoch += 1;
         let content = MasterBlock {
@@ -61,7 +61,7 @@ impl Fixture {
         )
     }
 
-    fn create_last_block(&self) -> Checkpoint {
+    pub(super) fn create_last_block(&self) -> Checkpoint {
         let mut statements = Vec::from_iter((0..6).map(|node| self.sign_statement(node)));
         statements.sort_by_key(|statement| statement.member_key);
         let config = self.get_state().handover.pending.clone().unwrap();
@@ -85,6 +85,7 @@ impl Fixture {
     fn request_proposal_after(&mut self, parent_hash: Hash) -> (u64, Vec<Reply>) {
         self.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
+            view: self.machine.context.get_view(),
             parent_hash,
         });
         self.wait_until(Self::take_replies)

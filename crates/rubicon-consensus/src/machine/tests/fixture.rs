@@ -21,7 +21,7 @@ use crate::{
         Recovery, RecoveryQuery, Reply, VotingStatus,
     },
     members::Members,
-    message::{Checkpoint, ConsensusMessage, PeerReport, Vote},
+    message::{Checkpoint, ConsensusMessage, PeerReport, ProbeResponse, Vote},
 };
 
 pub const START_MS: u64 = 1_000_000 * TICK_MS;
@@ -33,6 +33,10 @@ pub const HEALTHY_REPORT: PeerReport = PeerReport {
     notarized_view: 0,
     sole_collector: None,
     stalled_ms: 0,
+};
+pub const VOTING_RESPONSE: ProbeResponse = ProbeResponse {
+    is_voting: true,
+    vote_delay_ms: 0,
 };
 
 /// The process that a fixture runs.
@@ -126,7 +130,9 @@ impl Fixture {
             )
         };
         let members = Arc::new(create_members(match process {
-            Process::Leader(term) => (create_members(0).schedule).get_leader(term + 1),
+            Process::Leader(term) => (create_members(0)
+                .get_schedule(&MasterState::genesis(&genesis)))
+            .get_leader(term + 1),
             Process::Collator => validator_count,
             Process::Verifier => validator_count + 2,
         }));
@@ -205,7 +211,7 @@ impl Fixture {
     }
 
     pub fn get_term_leader(&self, term: u64) -> u16 {
-        self.members.schedule.get_leader(term + 1)
+        self.machine.context.schedule.get_leader(term + 1)
     }
 
     pub fn get_collator(&self, index: usize) -> u16 {
@@ -330,7 +336,7 @@ impl Fixture {
             | ConsensusMessage::CompactProposal(vote, ..)
             | ConsensusMessage::CollectedVote(vote)
             | ConsensusMessage::BroadcastVote(vote) => Some((recipients, vote.subject)),
-            ConsensusMessage::Certificate(_) => None,
+            ConsensusMessage::Certificate(_) | ConsensusMessage::LatenessReport(..) => None,
         };
         self.take_messages(Channel::Consensus)
             .into_iter()
@@ -362,7 +368,7 @@ impl Fixture {
     pub fn answer_probes(&mut self, leaders: &[(u16, Option<u64>)]) {
         let create_result = |&(leader, round_trip_ms): &(u16, Option<u64>)| ProbeResult {
             leader,
-            is_voting: round_trip_ms.map(|_| true),
+            response: round_trip_ms.map(|_| VOTING_RESPONSE),
             round_trip_ms: round_trip_ms.unwrap_or(400),
             was_connected: true,
         };
@@ -481,7 +487,7 @@ impl Fixture {
         collectors: Vec<u16>,
     ) -> Proposal {
         let (leader, proposal) = (
-            self.members.schedule.get_leader(view),
+            self.machine.context.schedule.get_leader(view),
             create_proposal(view, block),
         );
         let vote = self.sign_vote(leader, VoteSubject::Notarize(proposal));

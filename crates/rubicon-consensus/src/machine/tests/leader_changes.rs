@@ -7,7 +7,9 @@ use rubicon_master::{
 use rubicon_network::Channel;
 use rubicon_types::TICK_MS;
 
-use super::fixture::{CALL, Fixture, HEALTHY_REPORT, Process, START_MS, create_proposal};
+use super::fixture::{
+    CALL, Fixture, HEALTHY_REPORT, Process, START_MS, VOTING_RESPONSE, create_proposal,
+};
 use crate::{
     machine::{Action, ConsensusAction, ConsensusEvent, Event, ProbeResult},
     message::ConsensusMessage,
@@ -27,7 +29,7 @@ impl Fixture {
         self.receive_message(Channel::Consensus, peer, &message);
     }
 
-    fn take_probes(&mut self) -> Vec<Vec<u16>> {
+    pub(super) fn take_probes(&mut self) -> Vec<Vec<u16>> {
         self.take_actions(|action| match action {
             Action::Consensus(ConsensusAction::ProbeLeaders { leaders, .. }) => {
                 Some(leaders.clone())
@@ -183,6 +185,7 @@ fn leader_waits_for_the_tick_unless_shard_blocks_stay_unfinalized_for_150_ms() {
         }
         fixture.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
+            view: fixture.machine.context.get_view(),
             parent_hash: proposal.block_hash,
         });
         assert_eq!(fixture.wait_until(Fixture::take_replies).0, expected_ms);
@@ -199,7 +202,7 @@ fn first_probe_of_a_connection_counts_only_without_any_estimate() {
         }
         let create_result = |(leader, was_connected, round_trip_ms)| ProbeResult {
             leader,
-            is_voting: Some(true),
+            response: Some(VOTING_RESPONSE),
             round_trip_ms,
             was_connected,
         };
@@ -343,10 +346,8 @@ fn current_leader_and_the_next_five_are_probed_twice_a_second() {
     let expected = [0, 1, 2, 4, 5, 6].map(|term| fixture.get_term_leader(term));
     for expected_ms in [500, 1_000] {
         fixture.answer_probes(&[]);
-        assert_eq!(
-            fixture.wait_until(Fixture::take_probes),
-            (expected_ms, vec![expected.into()])
-        );
+        let (elapsed_ms, rounds) = fixture.wait_until(Fixture::take_probes);
+        assert_eq!((elapsed_ms, &rounds[0][..6]), (expected_ms, &expected[..]));
     }
 }
 

@@ -7,6 +7,7 @@ mod fixture;
 mod followers;
 mod late_blocks;
 mod leader_changes;
+mod leader_schedule;
 mod one_block;
 mod restarts;
 mod sites;

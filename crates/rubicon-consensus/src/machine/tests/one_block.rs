@@ -80,6 +80,7 @@ impl Fixture {
     pub fn request_proposal(&mut self) {
         self.handle_event(ConsensusEvent::ProposalRequested {
             call: CALL,
+            view: self.machine.context.get_view(),
             parent_hash: self.get_state().block_hash,
         });
     }

@@ -77,6 +77,7 @@ fn validator_neither_votes_nor_proposes_before_its_recovery_query() {
     fixture.start_validator(Vec::new(), true);
     fixture.handle_event(ConsensusEvent::ProposalRequested {
         call: CALL,
+        view: fixture.machine.context.get_view(),
         parent_hash: fixture.get_state().block_hash,
     });
     fixture.advance_to(10_000);

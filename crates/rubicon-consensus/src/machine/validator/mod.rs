@@ -14,15 +14,18 @@
 //! | `voting` | Which votes are signed, logged and routed |
 //! | `outbox` | When and how a vote or certificate is sent |
 //! | `pacemaker`, `disk_allowance`, `prober` | When a leader is abandoned |
+//! | `lateness`, `schedule_updates` | Which validators should not lead |
 
 mod disk_allowance;
 mod intake;
+mod lateness;
 mod outbox;
 mod pacemaker;
 mod prober;
 mod proposals;
 mod proposer;
 mod reporter;
+mod schedule_updates;
 mod statement_intake;
 mod tick_intake;
 mod verification;
@@ -41,9 +44,10 @@ use super::{
     final_chain::FinalChain,
     rejoin::Recovery,
 };
-use crate::message::{ConsensusMessage, PeerRequest};
+use crate::message::{ConsensusMessage, PeerRequest, ProbeResponse};
 use intake::Intake;
 use proposer::Proposer;
+use schedule_updates::ScheduleUpdates;
 use statement_intake::StatementIntake;
 use tick_intake::TickIntake;
 use verification::Verification;
@@ -53,6 +57,7 @@ pub(super) struct Validator {
     intake: Intake,
     tick_intake: TickIntake,
     statement_intake: StatementIntake,
+    schedule_updates: ScheduleUpdates,
     voting: Voting,
     /// The engine's calls that have no reply yet.
     calls: BTreeMap<CallId, Call>,
@@ -71,6 +76,7 @@ impl Validator {
             intake: Intake::new(context),
             tick_intake: TickIntake::default(),
             statement_intake: StatementIntake::default(),
+            schedule_updates: ScheduleUpdates::new(key.clone()),
             voting: Voting::new(context, key, recovery),
             calls: BTreeMap::new(),
         }
@@ -144,6 +150,9 @@ impl Validator {
             Ok(ConsensusMessage::Certificate(certificate)) => {
                 voting.handle_peer_certificate(context, peer, certificate)
             }
+            Ok(ConsensusMessage::LatenessReport(window, report)) => {
+                (self.schedule_updates).handle_report(context, peer, window, report)
+            }
             Err(error) => context.mute(Channel::Consensus, origin, error),
         }
     }
@@ -151,8 +160,15 @@ impl Validator {
     pub fn handle_event(&mut self, context: &mut Context, event: ConsensusEvent) {
         let voting = &mut self.voting;
         match event {
-            ConsensusEvent::ProposalRequested { call, parent_hash } => {
-                (self.calls).insert(call, Call::Proposal(Proposer::new(context, parent_hash)));
+            ConsensusEvent::ProposalRequested {
+                call,
+                view,
+                parent_hash,
+            } => {
+                (self.calls).insert(
+                    call,
+                    Call::Proposal(Proposer::new(context, view, parent_hash)),
+                );
             }
             ConsensusEvent::VerificationRequested {
                 call,
@@ -224,7 +240,10 @@ impl Validator {
         let peer = context.members.find_validator(origin)?;
         let (epoch, request) = decode::<(u32, PeerRequest)>(payload).ok()?;
         (epoch == context.members.epoch.number()).then(|| match request {
-            PeerRequest::Probe => encode(&self.voting.is_voting()),
+            PeerRequest::Probe => encode(&ProbeResponse {
+                is_voting: self.voting.is_voting(),
+                vote_delay_ms: self.voting.prober.lateness.get_vote_delay_ms(),
+            }),
             PeerRequest::RecoveryQuery {
                 view,
                 finalized_view,
@@ -249,7 +268,7 @@ impl Validator {
         let height = context.get_height();
         self.voting.commit_blocks(context, chain);
         if context.get_height() > height
-            && context.members.leads_view(context.head.view)
+            && context.leads_view(context.head.view)
             && let Some(head) = &context.head.block
         {
             for validator in self
@@ -270,6 +289,7 @@ impl Validator {
         (self.tick_intake.reporter).send_reports(context, &self.intake.mempool);
         self.voting.proposals.fetch_missing_blocks(context);
         self.voting.make_decisions(context);
+        (self.schedule_updates).make_decisions(context, &self.voting.prober.lateness);
         (self.voting.outbox).send_durable_votes(context, &self.intake.mempool);
     }
 
@@ -280,9 +300,15 @@ impl Validator {
                 Call::Proposal(_) if !voting.is_voting() => None,
                 Call::Proposal(proposer) => {
                     let allowance_ms = voting.get_disk_allowance_ms();
-                    let proposals = &mut voting.proposals;
-                    (proposer.poll_block(context, proposals, &intake.mempool, allowance_ms))
-                        .map(Reply::Proposal)
+                    let (proposals, updates) = (&mut voting.proposals, &self.schedule_updates);
+                    (proposer.poll_block(
+                        context,
+                        proposals,
+                        &intake.mempool,
+                        updates,
+                        allowance_ms,
+                    ))
+                    .map(Reply::Proposal)
                 }
                 Call::Verification(verification) => {
                     let verdict = verification.poll_verdict(context, &mut voting.proposals, intake);

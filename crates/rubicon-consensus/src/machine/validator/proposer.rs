@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{MasterState, Mempool, TIMING};
+use rubicon_master::{MasterBlock, MasterState, Mempool, TIMING};
 use rubicon_types::{Hash, MonotonicMs};
 
-use super::proposals::Proposals;
+use super::{proposals::Proposals, schedule_updates::ScheduleUpdates};
 use crate::machine::context::Context;
 
 pub(super) struct Proposer {
+    view: u64,
     parent_hash: Hash,
     parent: Option<Arc<MasterState>>,
     requested_at_ms: MonotonicMs,
@@ -17,8 +18,9 @@ pub(super) struct Proposer {
 }
 
 impl Proposer {
-    pub fn new(context: &Context, parent_hash: Hash) -> Self {
+    pub fn new(context: &Context, view: u64, parent_hash: Hash) -> Self {
         Self {
+            view,
             parent_hash,
             parent: None,
             requested_at_ms: context.now.monotonic_ms,
@@ -32,6 +34,7 @@ impl Proposer {
         context: &mut Context,
         proposals: &mut Proposals,
         mempool: &Mempool,
+        updates: &ScheduleUpdates,
         disk_allowance_ms: u64,
     ) -> Option<Hash> {
         if self.parent.is_none() && context.is_clock_set {
@@ -57,7 +60,13 @@ impl Proposer {
         if !is_parent_overdue && !context.poll_chain_time(due_ms) {
             return None;
         }
-        let (block, state) = mempool.build_block(&context.members.epoch.config, parent, now_ms);
+        let config = &context.members.epoch.config;
+        let content = MasterBlock {
+            schedule_update: updates.create_update(context, self.view, parent),
+            ..mempool.select_content(config, parent, now_ms)
+        };
+        let (block, state) = (parent.complete_block(config, now_ms, content))
+            .expect("the content has passed the transition's checks");
         let hash = state.block_hash;
         proposals.insert(hash, Arc::new(block), Some(Arc::new(state)));
         Some(hash)

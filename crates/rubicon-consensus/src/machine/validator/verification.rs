@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use rubicon_master::{MasterBlock, MasterState, SyncStatement, TIMING};
+use rubicon_master::{
+    LatenessReport, MasterBlock, MasterState, SyncStatement, TIMING, find_updated_window,
+};
 use rubicon_runtime::Priority;
 use rubicon_types::Hash;
 
@@ -106,7 +108,9 @@ impl Verification {
                     .round_trip
                     .get_allowance_ms(REFUSAL_ROUND_TRIPS)
                     .max(self.disk_allowance_ms);
-            self.transition = Some(Transition::new(context, parent, block, max_lag_ms)?);
+            self.transition = Some(Transition::new(
+                context, self.view, parent, block, max_lag_ms,
+            )?);
         }
         let Some(transition) = &self.transition else {
             return Ok(false);
@@ -127,6 +131,7 @@ impl Transition {
     /// Makes the checks that need neither a signature nor waiting.
     fn new(
         context: &Context,
+        view: u64,
         parent: Arc<MasterState>,
         block: Arc<MasterBlock>,
         max_lag_ms: u64,
@@ -135,6 +140,14 @@ impl Transition {
         if now_ms.saturating_sub(time_ms) > max_lag_ms {
             return Err(format!(
                 "time_ms {time_ms} is over {max_lag_ms} ms behind the clock ({now_ms})"
+            ));
+        }
+        if let Some(update) = &block.schedule_update
+            && find_updated_window(view) != Some(update.window)
+        {
+            return Err(format!(
+                "view {view} cannot update window {}",
+                update.window
             ));
         }
         let state = (parent.apply(&context.members.epoch.config, &block))
@@ -159,6 +172,11 @@ impl Transition {
                 && !SyncStatement::verify_batch(&members.epoch.id, &end.statements)
             {
                 return Err("a sync statement has an invalid signature".into());
+            }
+            if let Some(update) = &block.schedule_update
+                && !LatenessReport::verify_batch(&members.epoch, update.window, &update.reports)
+            {
+                return Err("a lateness report has an invalid signature".into());
             }
             let mut statements = block.readiness.iter();
             (committees.verify_bundle(&block))

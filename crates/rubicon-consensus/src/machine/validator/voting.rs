@@ -237,10 +237,10 @@ impl Voting {
         }
         let entered_view = compute_entered_view(&subject);
         if entered_view > self.pacemaker.view() {
-            let leader = context.members.schedule.get_leader(subject.view());
+            let leader = context.schedule.get_leader(subject.view());
             (self.pacemaker).enter_view(&subject, context.is_suspected(leader), now_ms);
             if let VoteSubject::Nullify(view) = subject {
-                let next_leader = context.members.schedule.get_leader(entered_view);
+                let next_leader = context.schedule.get_leader(entered_view);
                 tracing::info!(view, leader, next_leader, "master view nullified");
                 metrics::counter!("rubicon_master_nullified_terms_total").increment(1);
                 // This sync then overlaps the one that the new leader's proposal waits for.
@@ -284,7 +284,7 @@ impl Voting {
         if is_notarize && view != self.pacemaker.view() {
             return;
         }
-        let is_proposal = is_notarize && context.members.leads_view(view);
+        let is_proposal = is_notarize && context.leads_view(view);
         match (self.guard.check_vote(subject), subject) {
             (Verdict::Allowed, VoteSubject::Notarize(proposal)) if is_proposal => {
                 if let Some(block) = self.proposals.get_block(&proposal.block_hash) {
@@ -296,7 +296,7 @@ impl Voting {
             }
             (Verdict::Allowed, _) => {
                 let collectors = (self.collectors.entry(view))
-                    .or_insert_with(|| vec![context.members.schedule.get_leader(view)]);
+                    .or_insert_with(|| vec![context.schedule.get_leader(view)]);
                 let route = Route::Collectors(collectors.clone());
                 self.send_vote(context, subject, route);
             }
@@ -361,7 +361,7 @@ impl Voting {
     fn get_conditions(&self, context: &Context) -> Conditions {
         let (members, view) = (&context.members, self.pacemaker.view());
         let (leader, validator_count) = (
-            members.schedule.get_leader(view),
+            context.schedule.get_leader(view),
             members.validator_nodes.len(),
         );
         Conditions {
@@ -386,7 +386,7 @@ impl Voting {
         }
         tracing::debug!(view, ?routing, "master view timed out");
         // The leader's own nullify vote ends everyone's wait.
-        if routing == Some(Routing::Broadcast) || context.members.leads_view(view) {
+        if routing == Some(Routing::Broadcast) || context.leads_view(view) {
             self.send_vote(context, subject, Route::Broadcast);
         }
         let collectors = list_nullify_collectors(context, view);
@@ -411,7 +411,7 @@ impl Voting {
         };
         let conditions = self.get_conditions(context);
         // A block is held until the head reaches its height, so a faulty leader must not choose that freely.
-        if peer == context.members.schedule.get_leader(view)
+        if peer == context.schedule.get_leader(view)
             && self.is_in_window(view)
             && block.height <= context.head.compute_max_height(view)
             && block.hash() == proposal.block_hash
@@ -450,10 +450,10 @@ impl Voting {
         if !self.is_in_window(view) {
             return;
         }
-        if is_nullify && peer == context.members.schedule.get_leader(view) {
+        if is_nullify && peer == context.schedule.get_leader(view) {
             self.pacemaker.abandon_view(view);
         }
-        if is_collected && (is_nullify || context.members.leads_view(view)) {
+        if is_collected && (is_nullify || context.leads_view(view)) {
             self.collected_views.insert((view, is_nullify));
         }
         context.push_action(ConsensusAction::DeliverVote(peer, vote));
