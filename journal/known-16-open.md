@@ -1,4 +1,4 @@
-# known-16: a flood into one shard delays or refuses unrelated payments (open)
+# known-16: a flood into one shard delays unrelated payments (open)
 
 **Found by** the project's own runs ([one-machine targets](one-machine-targets.md)).
 
@@ -11,4 +11,15 @@ execute, which is over a third of all cores' capacity. A payment cannot overtake
 refused: the shard's backlog drains, the throttle ends, and the flood has three more ticks. We undid it. Refusing by a destination's share of the queue would also refuse a payroll
 into one shard that may wait today.
 
-**Tests,** expected to fail: `heavy_flood_into_one_shard_spares_other_payments`, `long_flood_into_one_shard_gets_no_other_payment_refused`.
+**Built.** An owner counts each connection's last 1,000 payments by shard. It refuses a payment that has missed a flush if its shard has over 60% of them, and the connection has also sent
+something else. That needs no word from the destination, and a payroll on its own connection still waits. Counting only the late payments took a whole block to see the flood.
+
+| Simulation, seed 1 | Before | Now |
+|---|---|---|
+| 80% of the capacity beside a flood of 300%, for 33 s | Unrelated payments refused | None refused |
+| 50% beside 1,000%: p99 of the unrelated debits, against a bound of 1,400 ms | 1,685 | 1,508 |
+
+**Left.** From idle, an owner may take all spare capacity. The first block took 53 payments, and the second had only about 8 unrelated ones of 49. The other 41 were probably admitted before the lower grant
+arrived, and payments that have been admitted stay in order.
+
+**Test,** expected to fail: `heavy_flood_into_one_shard_spares_other_payments`.

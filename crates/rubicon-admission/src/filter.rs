@@ -16,6 +16,7 @@ use crate::{
     context::AdmissionContext,
     expiring_runs::ExpiringRuns,
     refusal::{OVERLOADED, Refusal},
+    shard_floods::ShardFloods,
 };
 
 /// After an outage of its own, a shard refuses nothing as stalled for this long, because the other
@@ -37,6 +38,7 @@ pub(crate) struct AdmissionFilter<A: Application> {
     /// `None` while no destination is congested.
     congestion: Option<Congestion>,
     throttle: Throttle,
+    floods: ShardFloods,
     expiring_runs: ExpiringRuns,
     /// The master chain time at which [`RESUME_GRACE_MS`] ends.
     grace_end_ms: u64,
@@ -47,6 +49,7 @@ pub(crate) struct AdmissionFilter<A: Application> {
 impl<A: Application> AdmissionFilter<A> {
     pub fn new(context: Arc<AdmissionContext<A>>) -> Self {
         Self {
+            floods: ShardFloods::new(context.config.shard_count()),
             context,
             congestion: None,
             throttle: Throttle::default(),
@@ -58,6 +61,7 @@ impl<A: Application> AdmissionFilter<A> {
 
     pub fn apply_master_state(&mut self, state: &MasterState) {
         self.expiring_runs = ExpiringRuns::default();
+        (self.floods).remove_expired(self.context.runtime.monotonic_ms());
         let mut congestion =
             (self.context.forwarders).compute_congestion(state, &self.context.master);
         let last_block_ms = state.shards[self.context.shard.shard().index()]
@@ -87,7 +91,9 @@ impl<A: Application> AdmissionFilter<A> {
         let filter_candidate = |mut candidate: Candidate<ExternalOf<A>>| {
             // A copy of an accepted external adds no load, and waits for that external's result.
             let is_copy = || mempool.contains_external(&candidate.summary.id);
-            let verdict = match (self.check_candidate(now, &candidate), &self.congestion) {
+            let verdict = (self.check_candidate(now, &candidate))
+                .and_then(|()| self.check_flood(now, mempool, &candidate));
+            let verdict = match (verdict, &self.congestion) {
                 (Ok(()), None) => Ok(()),
                 _ if is_copy() => Ok(()),
                 (Err(refusal), _) => Err(refusal),
@@ -106,6 +112,23 @@ impl<A: Application> AdmissionFilter<A> {
             Check::new(candidate, verdict.err())
         };
         candidates.into_iter().map(filter_candidate).collect()
+    }
+
+    fn check_flood(
+        &mut self,
+        now: Now,
+        mempool: &Mempool<ExternalOf<A>>,
+        candidate: &Candidate<ExternalOf<A>>,
+    ) -> Result<(), Refusal> {
+        let shard_count = self.context.config.shard_count();
+        let shards =
+            A::list_destinations(&candidate.external).map(|address| address.shard(shard_count));
+        let is_flood =
+            (self.floods).record_external(now.monotonic_ms, candidate.connection, shards);
+        match is_flood && mempool.has_missed_flush(candidate) {
+            true => Err(Refusal::new(Reason::DestinationCongested, 2 * TICK_MS)),
+            false => Ok(()),
+        }
     }
 
     fn check_candidate(

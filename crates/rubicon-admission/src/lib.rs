@@ -39,6 +39,7 @@ mod refusal;
 mod resend_rules;
 mod service;
 mod session;
+mod shard_floods;
 mod submitter;
 #[cfg(test)]
 mod test_payments;

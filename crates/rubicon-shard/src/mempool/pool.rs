@@ -61,6 +61,8 @@ pub struct Mempool<X> {
     started_ms: MonotonicMs,
     /// Externals that arrived up to this monotonic time are due, even in a small batch.
     due_ms: MonotonicMs,
+    /// The same for the flush before.
+    previous_due_ms: MonotonicMs,
     /// The monotonic time since which a full batch has been queued.
     full_since_ms: Option<MonotonicMs>,
     checking_size: Size,
@@ -106,6 +108,7 @@ impl<X> Mempool<X> {
             },
             started_ms: now.monotonic_ms,
             due_ms: MonotonicMs::ZERO,
+            previous_due_ms: MonotonicMs::ZERO,
             full_since_ms: None,
             checking_size: Size::default(),
             ready_size: Size::default(),
@@ -304,7 +307,7 @@ impl<X> Mempool<X> {
         self.reject_shed(shed);
         self.unusable_space = None;
         match step {
-            Step::Flush => self.due_ms = now.monotonic_ms,
+            Step::Flush => (self.previous_due_ms, self.due_ms) = (self.due_ms, now.monotonic_ms),
             Step::Tick => {
                 self.queue.start_tick();
                 self.senders.start_tick();
@@ -371,6 +374,11 @@ impl<X> Mempool<X> {
             max_space,
             is_block_empty: used.count == 0,
         }
+    }
+
+    /// Whether `candidate`, which has just left the queue, was already due at an earlier flush.
+    pub fn has_missed_flush(&self, candidate: &Candidate<X>) -> bool {
+        candidate.arrived_ms < self.previous_due_ms
     }
 
     fn has_due_externals(&self) -> bool {

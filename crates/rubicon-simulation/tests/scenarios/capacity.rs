@@ -263,6 +263,27 @@ fn flood_into_one_shard_is_shed_and_spares_other_payments() {
     });
 }
 
+/// Other payments share the flood's connections and senders.
+#[test]
+fn long_flood_into_one_shard_gets_no_other_payment_refused() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let load = Load {
+            ordinary_percent: 80,
+            flood_percent: 300,
+            duration_ms: 55 * TICK_MS,
+            ..Load::default()
+        };
+        let mut answers = run_load(cluster, load).await;
+        assert_eq!(answers.refusals, []);
+        let p99_ms = answers.compute_p99_ms();
+        assert!(
+            p99_ms + TICK_MS <= 2_000,
+            "p99 of the debits is {p99_ms} ms"
+        );
+    });
+}
+
 #[test]
 fn burst_of_costly_credits_spares_other_payments() {
     let mut parameters = create_parameters(100);

@@ -5,7 +5,7 @@ use rubicon_types::TICK_MS;
 
 use crate::capacity::{Load, create_parameters, run_load};
 
-/// known-16: unrelated payments wait behind a flood in their connection's queue. The bound is that
+/// known-16: unrelated payments wait behind what an owner admits of a flood before its grant falls. The bound is that
 /// of `flood_into_one_shard_is_shed_and_spares_other_payments`.
 #[test]
 #[should_panic(expected = "a flood into one shard delays unrelated debits")]
@@ -22,26 +22,6 @@ fn heavy_flood_into_one_shard_spares_other_payments() {
         assert!(
             p99_ms + TICK_MS <= 2_000,
             "a flood into one shard delays unrelated debits to a p99 of {p99_ms} ms"
-        );
-    });
-}
-
-/// known-16: the unrelated payments that wait behind the flood for over 7 s are shed with it.
-#[test]
-#[should_panic(expected = "unrelated payments were refused during a flood into one shard")]
-fn long_flood_into_one_shard_gets_no_other_payment_refused() {
-    run_scenario(1, create_parameters(100), async |cluster| {
-        cluster.wait_for_blocks(4, 10_000).await;
-        let load = Load {
-            ordinary_percent: 80,
-            flood_percent: 300,
-            duration_ms: 55 * TICK_MS,
-            ..Load::default()
-        };
-        let refusal_count = run_load(cluster, load).await.refusals.len();
-        assert!(
-            refusal_count == 0,
-            "{refusal_count} unrelated payments were refused during a flood into one shard"
         );
     });
 }
