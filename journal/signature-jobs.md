@@ -10,6 +10,7 @@ And 2% of invalid signatures from clients cut the goodput to 0.72.
 | Choice | Instead of | Why |
 |---|---|---|
 | A batch waits for a sixteenth of the time until its tick, which also limits its job | One job size | The flushes at 220 and 400 ms are two thirds of a block, and have time. The last batches wait for nothing |
+| With [staggered flushes](job-order.md), it waits for a quarter | A sixteenth | Batches no longer arrive together. A job that is full starts at once, so a busy verifier waits no longer |
 | Hints in the signed part of the batch's message | In the batch | No hash, log or stored format changes, and a relay cannot slow its group. They cost the network's hash 8 bytes |
 | The owner computes hints when it sends the batch | At admission | The library does not expose its roots, and the mempool would hold 32 more bytes per payment. It costs 0.47 µs with AVX-512 and 1.2 with AVX2, in the shard's task |
 | An owner is isolated for 10 minutes after an invalid batch | Bisecting each failed job | A unit test has 64 owners, one of which forges in each batch. After the first flush, only that owner's batch is checked twice |

@@ -20,10 +20,10 @@ pub(super) const MIN_JOB_LENGTH: usize = 1024;
 pub(super) const MAX_JOB_LENGTH: usize = 16_384;
 /// A vote waits for the background jobs that have taken its batches, and they keep their low priority.
 const MAX_LATE_BACKGROUND_JOB_LENGTH: usize = 4096;
-/// With AVX-512, a job then runs for about a tenth of the slack, and with AVX2 for a third.
+/// With AVX-512, a job then runs for about a tenth of the slack, and with AVX2 for a quarter.
 const EXTERNALS_PER_SLACK_MS: usize = 80;
 /// A batch waits for others for at most its slack divided by this.
-const WAIT_DIVISOR: u64 = 16;
+const WAIT_DIVISOR: u64 = 4;
 
 /// A batch, and the collator index of its shard's owner.
 pub(super) type OwnedBatch<A> = (u16, Arc<Batch<A>>);

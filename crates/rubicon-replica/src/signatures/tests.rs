@@ -127,11 +127,11 @@ fn early_batches_wait_for_a_large_job_but_only_for_a_part_of_their_slack() {
     schedule.finish_job();
     assert_eq!(
         schedule.poll_step(START_MS + 10),
-        Some(Step::SetTimer(START_MS + 20))
+        Some(Step::SetTimer(START_MS + 80))
     );
-    assert_eq!(schedule.poll_step(START_MS + 19), None);
-    schedule.handle_timer(START_MS + 20);
-    assert_eq!(start_jobs(&mut schedule, START_MS + 20), [512]);
+    assert_eq!(schedule.poll_step(START_MS + 79), None);
+    schedule.handle_timer(START_MS + 80);
+    assert_eq!(start_jobs(&mut schedule, START_MS + 80), [512]);
 }
 
 #[test]
@@ -140,7 +140,7 @@ fn batches_after_the_tick_wait_for_nothing_and_are_spread_over_the_threads() {
     let _early_batches = push_batches(&mut schedule, 320, 1);
     assert_eq!(
         schedule.poll_step(START_MS),
-        Some(Step::SetTimer(START_MS + 20))
+        Some(Step::SetTimer(START_MS + 80))
     );
     let _batches = push_batches(&mut schedule, 0, 7);
     assert_eq!(start_jobs(&mut schedule, START_MS), [MIN_JOB_LENGTH; 4]);
@@ -183,7 +183,7 @@ fn forging_owner_makes_the_others_be_checked_twice_only_once_per_isolation() {
         let batches = Vec::from_iter((0..64).map(create_entry));
         (batches.iter()).for_each(|(owner, batch)| schedule.push_batch(now_ms, 300, *owner, batch));
         let mut repeated_count = 0;
-        while schedule.poll_step(now_ms + 20) == Some(Step::SubmitJob) {
+        while schedule.poll_step(now_ms + 80) == Some(Step::SubmitJob) {
             repeated_count += verify_batches(&schedule.start_job(now_ms), &isolated_owners, now_ms);
             schedule.finish_job();
         }
