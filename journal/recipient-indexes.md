@@ -28,6 +28,13 @@ The form stays out of the log. A stored batch must decode with its own shard's s
 With a billion accounts, a recipient's address may be a cold page. Its credit reads the same page a tick later, so the decode only reads it earlier. A provider
 that misses the 20 ms for that reason is passed over, and the batch has addresses.
 
+## Measured
+
+16 shards with the rate per shard and the accounts of `peak.toml`, 4 validators, and a host with a load average of 80. A verifier received **85.8 bytes** per payment with all other traffic, over 22 s of one run.
+
+By count, 2.7 of them were the addresses in queries. So a query now has the shard, the key of the committed index and 4 bytes of a salted hash: 9 bytes instead of 32.
+Without the salt, anyone could pay an address that matches another account, and make every verifier fetch the batch.
+
 ## Numbers in bits
 
 Varints spent 9.5 bytes on flags, sender, sequence, expiry and amount. One fixed width per column would let a single large amount widen a whole batch.

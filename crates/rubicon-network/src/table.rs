@@ -115,7 +115,7 @@ declare_channels! {
     /// A block that a verifier process has stored, to its validator's consensus process.
     StoredBlock: Verifiers, Control, Direct, SameEpoch, 64 * KIB, 100, 4, 30;
     /// Requests for the account indexes of a batch's recipients, to a verifier of all shards.
-    AccountIndexes: Collators, Bulk, Direct, AnyEpoch, MIB + KIB, 50, 6, 150;
+    AccountIndexes: Collators, Bulk, Direct, AnyEpoch, 289 * KIB, 50, 40, 150;
     /// A verifier's notice that it could not resolve a batch's indexes, to the owner.
     IndexFailure: Replicas, Control, Direct, AnyEpoch, KIB, 20, 2, 5;
 }

@@ -71,9 +71,9 @@ impl BatchCodec {
         self.directory.write().add_accounts(state);
     }
 
-    /// See [`AccountDirectory::find_indexes`].
-    pub(crate) fn find_indexes(&self, addresses: &[Address]) -> Vec<Option<u32>> {
-        self.directory.read().find_indexes(addresses)
+    /// See [`AccountDirectory::find_indexes_by_key`].
+    pub(crate) fn find_indexes_by_key(&self, keys: &[u32]) -> Vec<Option<u32>> {
+        self.directory.read().find_indexes_by_key(keys)
     }
 
     /// See [`AccountDirectory::read_unchecked_addresses`].
@@ -140,7 +140,8 @@ impl BatchCodec {
         };
         let externals: Vec<_> = externals.iter().map(move_external).collect();
         let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
-        let bytes = A::compress_batch(&externals, &self.find_indexes(&senders));
+        let sender_indexes = self.directory.read().find_indexes(&senders);
+        let bytes = A::compress_batch(&externals, &sender_indexes);
         Batch::new(Hash::of(&bytes), bytes, externals, Delivery::default())
     }
 

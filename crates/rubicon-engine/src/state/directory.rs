@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_types::{Address, MAX_UNFINALIZED_BLOCKS};
+use rubicon_types::{
+    Address, MAX_UNFINALIZED_BLOCKS,
+    absence::{find_key_range, get_entry_index},
+};
 
 use super::{
     ShardState,
@@ -49,6 +52,21 @@ impl AccountDirectory {
         (indexes.into_iter())
             .map(|index| (index != NO_INDEX).then_some(index))
             .collect()
+    }
+
+    /// Like [`Self::find_indexes`], for the first account with each of the [`keys`](rubicon_types::absence::compute_key).
+    /// Several addresses can have one key, so the caller must compare them.
+    pub fn find_indexes_by_key(&self, keys: &[u32]) -> Vec<Option<u32>> {
+        let (Some(book), Some(&count)) = (&self.book, self.recent_counts.front()) else {
+            return vec![None; keys.len()];
+        };
+        let tables = book.lock_tables();
+        let find_index = |&key: &u32| {
+            let bucket = tables.index.get_bucket(key);
+            let index = get_entry_index(bucket[find_key_range(bucket, key)].first()?);
+            ((index as usize) < count).then_some(index)
+        };
+        keys.iter().map(find_index).collect()
     }
 
     /// The addresses of the accounts at `indexes`, if the directory has all of them, and none is damaged.

@@ -8,6 +8,7 @@
 
 mod directory;
 mod encoding;
+mod query;
 mod sender;
 mod verifier;
 

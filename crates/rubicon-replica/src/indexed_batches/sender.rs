@@ -12,6 +12,7 @@ use rubicon_types::{Address, NodeId, Role, Topology, decode, encode};
 use super::{
     directory::RemoteDirectory,
     encoding::{encode_batch, split_batch},
+    query::IndexQuery,
 };
 use crate::{
     batch::Batch,
@@ -168,7 +169,12 @@ impl BatchSender {
         let provider =
             (self.directory.lock()).choose_provider(runtime.monotonic_ms(), &providers)?;
         let timeout = Duration::from_millis(MAX_QUERY_WAIT_MS.min(slack_ms / 4));
-        let request = encode(&missing).into();
+        let query = IndexQuery::new(
+            runtime.random_u64(),
+            self.process.genesis.shard_count(),
+            &missing,
+        );
+        let request = encode(&query).into();
         Some(network.request(provider, Channel::AccountIndexes, request, timeout))
     }
 

@@ -5,9 +5,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rubicon_engine::Application;
 use rubicon_network::Channel;
-use rubicon_types::{Address, decode, encode};
+use rubicon_types::{decode, encode};
 
-use super::encoding::{map_by_shard, restore_batch};
+use super::{encoding::restore_batch, query::IndexQuery};
 use crate::{
     blocks::BlockStore,
     context::{ShardMap, ShardMapWatch},
@@ -38,13 +38,19 @@ fn find_indexes<A: Application>(
     shard_count: u8,
     request: &[u8],
 ) -> Option<Bytes> {
-    let addresses: Vec<Address> = decode(request).ok()?;
-    let add_shard = |address: Address| (address.shard(shard_count), address);
-    let keys = Vec::from_iter(addresses.into_iter().map(add_shard));
-    let indexes = map_by_shard(&keys, shard_count, |shard, addresses| {
-        Some(shards.get(&shard)?.codec.find_indexes(addresses))
+    let query: IndexQuery = decode(request).ok()?;
+    let indexes = query.compute_response(shard_count, |shard, keys| {
+        let codec = &shards.get(&shard)?.codec;
+        let indexes = codec.find_indexes_by_key(keys);
+        let found = Vec::from_iter(indexes.iter().flatten().copied());
+        let mut addresses = codec.read_unchecked_addresses(&found)?.into_iter();
+        Some(Vec::from_iter(
+            indexes
+                .iter()
+                .map(|index| Some(((*index)?, addresses.next()?))),
+        ))
     })?;
-    Some(encode(&Vec::from_iter(indexes)).into())
+    Some(encode(&indexes).into())
 }
 
 /// Restores a batch from the untrusted `indexed`. The caller must check its hash.
