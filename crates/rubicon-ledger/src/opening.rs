@@ -32,3 +32,23 @@ impl OpeningRule {
         u128::from(amount) >= u128::from(self.min_opening_amount) << doubling_count.min(64)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use rubicon_types::EpochConfig;
+
+    use super::*;
+
+    #[test]
+    fn default_rule_opens_a_billion_accounts_on_64_shards_and_then_closes() {
+        let config = EpochConfig::new(64);
+        let rule = OpeningRule {
+            free_account_count: config.free_account_count,
+            min_opening_amount: config.min_opening_amount,
+        };
+        // Addresses are random, so the largest shard has about 0.1% more than the mean.
+        assert!(rule.can_open_account(1_010_000_000 / 64, 1));
+        assert!(rule.can_open_account(117_999_999, u64::MAX));
+        assert!(!rule.can_open_account(118_000_000, u64::MAX));
+    }
+}

@@ -194,6 +194,8 @@ impl TestChain {
                         keys: vec![derive_controller_key().address()],
                     }),
                 },
+                // The committed encodings hold this value.
+                free_account_count: 1_500_000,
                 ..EpochConfig::new(0)
             },
             shards,

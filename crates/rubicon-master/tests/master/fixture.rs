@@ -41,6 +41,8 @@ pub fn create_genesis(shard_count: u16, validator_count: u16, vote_scheme: VoteS
                 .map(|index| create_collator_key(index).public_key())
                 .collect(),
             shards: (0..shard_count).map(create_shard).collect(),
+            // The committed encodings hold this value.
+            free_account_count: 1_500_000,
             ..EpochConfig::new(0)
         },
         shards: vec![GenesisShard::default(); shard_count.into()],
