@@ -17,7 +17,10 @@ use rubicon_types::{NodeId, SecretKey};
 use crate::sync::wait_until_ready;
 use crate::{DESTINATION, SOURCE, wait_for_answer};
 
-async fn open_stored_chain(cluster: &Cluster, id: NodeId) -> StoredChain<PaymentsApplication> {
+pub(crate) async fn open_stored_chain(
+    cluster: &Cluster,
+    id: NodeId,
+) -> StoredChain<PaymentsApplication> {
     let disk = Arc::new(cluster.get_disk(id));
     let (store, records) = Store::open_read_only(disk, cluster.chain.chain_id).unwrap();
     let genesis = cluster.chain.genesis.clone();

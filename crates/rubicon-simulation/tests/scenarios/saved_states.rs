@@ -2,12 +2,15 @@
 
 use std::collections::BTreeSet;
 
+use rubicon_replica::ReplayError;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{Disk, MemoryDisk};
 use rubicon_types::{Address, Hash, NodeId};
 
 use crate::{
-    SOURCE, assert_event, create_pruning_parameters,
+    SOURCE, assert_event,
+    batches::open_stored_chain,
+    create_pruning_parameters,
     sync::{wait_for_pruning, wait_until_ready},
     warm_up,
 };
@@ -228,4 +231,26 @@ fn addresses_that_are_damaged_while_a_replica_runs_are_fetched_again() {
             assert_eq!(cluster.get_event_count(INSTALLATION), 0);
         });
     }
+}
+
+#[test]
+fn offline_tool_follows_the_change_files_and_refuses_a_damaged_address() {
+    run_with_change_files(1, async |cluster| {
+        let id = cluster.get_owner(SOURCE);
+        // Without inbound messages, a block's replay needs no other shard.
+        cluster.stop_traffic();
+        cluster.wait_for_blocks(6, 10_000).await;
+        let height = cluster.get_height(SOURCE) - 1;
+        let mut chain = open_stored_chain(cluster, id).await;
+        chain.load_genesis_state = rubicon_archive::create_opening_loader(Vec::new());
+        let report = chain.replay_block(SOURCE, height, None).await.unwrap();
+        assert!(report.header.account_count > ACCOUNT_COUNT as u64);
+
+        damage_file(&cluster.get_disk(id), ADDRESS_FILE, 1, 1);
+        let result = chain.replay_block(SOURCE, height, None).await;
+        assert!(
+            matches!(result, Err(ReplayError::MissingState(SOURCE))),
+            "{result:?}"
+        );
+    });
 }

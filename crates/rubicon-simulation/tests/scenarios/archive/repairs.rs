@@ -13,7 +13,7 @@ use rubicon_archive::{
 };
 use rubicon_ledger::PaymentsApplication;
 use rubicon_network::{Channel, simulated::LinkConditions};
-use rubicon_simulation::{ChainParameters, Cluster, run_scenario};
+use rubicon_simulation::{ChainParameters, Cluster, Traffic, run_scenario};
 use rubicon_store::confirm_start;
 use rubicon_types::decode;
 
@@ -297,6 +297,38 @@ fn refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state() 
         cluster
             .wait_until("the archiver is ready", 120_000, is_ready)
             .await;
+        assert_states_restore(&directory.create_reader(cluster)).await;
+    });
+}
+
+#[test]
+fn snapshots_share_their_equal_chunks_and_a_damaged_one_is_replaced() {
+    let [destroyed_directory, directory] = [(); 2].map(|()| ArchiveDirectory::new());
+    run_scenario(1, create_archived_parameters(), async |cluster| {
+        destroyed_directory.start_archiver(cluster, 0);
+        let traffic = Traffic {
+            hot_percent: 100,
+            ..crate::create_hot_traffic(cluster, &[crate::DESTINATION], 1)
+        };
+        crate::warm_up(cluster, traffic).await;
+        wait_for_pruning(cluster).await;
+        directory.start_archiver(cluster, 0);
+        let count_objects = |pattern| directory.list_objects(pattern).len();
+        let has_snapshots = || count_objects("shard-0/snapshots") >= 2;
+        (cluster.wait_until("shard 0 has a new snapshot", 120_000, has_snapshots)).await;
+        // The traffic opens no account.
+        let counts = ["shard-0/chunks/addresses", "shard-0/chunks/index"].map(count_objects);
+        assert_eq!(counts, [1, 1]);
+        assert!(count_objects("shard-0/chunks/accounts") >= 2);
+
+        for pattern in ["shard-0/chunks/addresses", "shard-0/chunks/index"] {
+            let path = &directory.list_objects(pattern)[0];
+            let expected = fs::read(path).unwrap();
+            ArchiveDirectory::flip_bit(path);
+            let is_repaired = || fs::read(path).is_ok_and(|bytes| bytes == expected);
+            (cluster.wait_until("the chunk is repaired", 30_000, is_repaired)).await;
+        }
+        directory.wait_until_archived(cluster, 120_000).await;
         assert_states_restore(&directory.create_reader(cluster)).await;
     });
 }
