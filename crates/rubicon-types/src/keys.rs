@@ -163,9 +163,9 @@ pub fn verify_signatures_with_library<'a>(
     checks: impl IntoIterator<Item = SignatureCheck<'a>>,
 ) -> bool {
     let checks: Vec<_> = checks.into_iter().collect();
-    // commonware has vector code for AVX-512 and NEON, and zebra for AVX2.
+    // commonware has vector code for AVX-512 and NEON, and dalek for AVX2.
     match Kernel::get_default().map(Kernel::name) {
-        Some("avx2") => verify_batch_with_zebra(namespace, &checks),
+        Some("avx2") => verify_batch_with_dalek(namespace, &checks),
         _ => verify_batch_with_commonware(namespace, &checks),
     }
 }
@@ -175,20 +175,18 @@ pub(crate) fn frame_message(namespace: &[u8], message: &[u8]) -> Vec<u8> {
     [&namespace.len().encode(), namespace, message].concat()
 }
 
-fn verify_batch_with_zebra(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> bool {
-    let mut items = checks.iter().map(|check| {
-        ed25519_zebra::batch::Item::from((
+fn verify_batch_with_dalek(namespace: &[u8], checks: &[SignatureCheck<'_>]) -> bool {
+    if checks.len() >= MIN_BATCH_LENGTH {
+        return crate::dalek_batch::verify_batch(&frame_message(namespace, &[]), checks);
+    }
+    checks.iter().all(|check| {
+        let item = ed25519_zebra::batch::Item::from((
             ed25519_zebra::VerificationKeyBytes::from(check.public_key.0),
             ed25519_zebra::Signature::from_bytes(&check.signature.0),
             &frame_message(namespace, check.message),
-        ))
-    });
-    if checks.len() < MIN_BATCH_LENGTH {
-        return items.all(|item| item.verify_single().is_ok());
-    }
-    let mut verifier = ed25519_zebra::batch::Verifier::new();
-    items.for_each(|item| verifier.queue(item));
-    verifier.verify(rand::rng()).is_ok()
+        ));
+        item.verify_single().is_ok()
+    })
 }
 
 fn verify_batch_with_kernel(kernel: &Kernel, namespace: &[u8], items: &[BatchItem<'_>]) -> bool {
@@ -246,7 +244,11 @@ mod tests {
             });
             for (namespace, expected) in [(namespace, true), (b"other", false)] {
                 assert_eq!(verify_batch_with_commonware(namespace, &checks), expected);
-                assert_eq!(verify_batch_with_zebra(namespace, &checks), expected);
+                assert_eq!(verify_batch_with_dalek(namespace, &checks), expected);
+                assert_eq!(
+                    verify_batch_with_dalek(namespace, &checks.repeat(3)),
+                    expected
+                );
                 for kernel in Kernel::list_supported() {
                     assert_eq!(
                         verify_batch_with_kernel(
@@ -316,8 +318,8 @@ mod tests {
                     .public_key
                     .verify(b"", check.message, &check.signature),
                 verify_batch_with_commonware(b"", &[check; 5]),
-                verify_batch_with_zebra(b"", &[check]),
-                verify_batch_with_zebra(b"", &[check; 5]),
+                verify_batch_with_dalek(b"", &[check]),
+                verify_batch_with_dalek(b"", &[check; 5]),
             ];
             assert_eq!(verdicts, [expected; 4], "{check:?}");
             for kernel in Kernel::list_supported() {

@@ -14,6 +14,7 @@ pub mod bits;
 mod block_size;
 mod bounce;
 mod checkpoint;
+mod dalek_batch;
 mod encoding;
 mod epoch;
 mod epoch_change;
@@ -31,6 +32,7 @@ mod money;
 mod monotonic;
 mod outcome_leaf;
 mod position;
+mod recent_cache;
 mod recovery_terms;
 mod revision;
 mod settlement;
@@ -81,6 +83,7 @@ pub use position::{
     CongestedAccount, ForwardingEdge, OpenRange, ProcessingPosition, Progress, ProgressFilters,
     QueueKey,
 };
+pub use recent_cache::RecentCache;
 pub use recovery_terms::{BlockCoverage, RecoveryTerms, ResendRule, SenderFilter, SignerKnowledge};
 pub use revision::{
     ConfigChange, MAX_REVISIONS, ReplacedFee, Revision, Revisions, SignedConfigChange,

@@ -1,12 +1,12 @@
 //! What a collator knows of other shards' account indexes, whom it asks, and who can resolve them.
 
-use std::{collections::BTreeMap, mem};
+use std::collections::BTreeMap;
 
-use foldhash::HashMap;
-use rubicon_types::{Address, MonotonicMs, NodeId};
+use rubicon_types::{Address, MonotonicMs, NodeId, RecentCache};
 
-/// Each of the cache's two generations then fills a table of 9.7 MB.
-const MAX_GENERATION_LENGTH: usize = 229_376;
+/// Each generation then fills a table of 9.7 MB.
+type IndexCache = RecentCache<Address, u32, 229_376, foldhash::fast::RandomState>;
+
 /// How long a verifier gets addresses after it could not restore a batch.
 const FALLBACK_MS: u64 = 10_000;
 /// After this many failed queries in a row, none is sent for [`QUERY_PAUSE_MS`].
@@ -15,8 +15,7 @@ const QUERY_PAUSE_MS: u64 = 5_000;
 
 #[derive(Default)]
 pub(super) struct RemoteDirectory {
-    /// The recently used indexes, and those before them.
-    generations: [HashMap<Address, u32>; 2],
+    pub indexes: IndexCache,
     /// When the fallback of each verifier ends.
     fallbacks: BTreeMap<NodeId, MonotonicMs>,
     /// Selects the provider. It moves on after each failure.
@@ -26,23 +25,6 @@ pub(super) struct RemoteDirectory {
 }
 
 impl RemoteDirectory {
-    pub fn find_index(&mut self, address: &Address) -> Option<u32> {
-        self.generations[0].get(address).copied().or_else(|| {
-            let index = *self.generations[1].get(address)?;
-            self.insert_index(*address, index);
-            Some(index)
-        })
-    }
-
-    pub fn insert_index(&mut self, address: Address, index: u32) {
-        let [recent, old] = &mut self.generations;
-        if recent.len() == MAX_GENERATION_LENGTH {
-            mem::swap(recent, old);
-            recent.clear();
-        }
-        recent.insert(address, index);
-    }
-
     /// The one of `providers` to ask now, if any.
     pub fn choose_provider(&self, now_ms: MonotonicMs, providers: &[NodeId]) -> Option<NodeId> {
         let index = self.provider_turn.checked_rem(providers.len())?;
@@ -71,7 +53,7 @@ impl RemoteDirectory {
         self.fallbacks.retain(|_, end_ms| now_ms < *end_ms);
         let is_new = (self.fallbacks.insert(verifier, now_ms + FALLBACK_MS)).is_none();
         if is_new && self.fallbacks.len() > verifier_count / 3 {
-            self.generations = Default::default();
+            self.indexes = IndexCache::default();
             self.provider_turn += usize::from(self.fallbacks.len() == verifier_count / 3 + 1);
         }
     }
@@ -84,33 +66,14 @@ mod tests {
     const START_MS: MonotonicMs = MonotonicMs::ZERO;
     const PROVIDERS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
 
-    fn create_address(number: u32) -> Address {
-        let mut address = Address::default();
-        address.0[..4].copy_from_slice(&number.to_le_bytes());
-        address
-    }
-
-    #[test]
-    fn cache_is_bounded_and_keeps_the_addresses_in_use() {
-        let mut directory = RemoteDirectory::default();
-        for index in 0..3 * MAX_GENERATION_LENGTH as u32 {
-            directory.insert_index(create_address(index), index);
-            assert_eq!(directory.find_index(&create_address(0)), Some(0));
-        }
-        assert_eq!(directory.find_index(&create_address(1)), None);
-        for generation in &directory.generations {
-            assert_eq!(generation.capacity(), MAX_GENERATION_LENGTH);
-        }
-    }
-
     #[test]
     fn only_over_a_third_of_the_verifiers_replace_the_cache_and_its_provider() {
         let mut directory = RemoteDirectory::default();
-        directory.insert_index(create_address(1), 1);
+        directory.indexes.insert(Address::default(), 1);
         for (verifier, is_replaced) in [(1, false), (1, false), (2, false), (3, true), (4, true)] {
             directory.record_failure(START_MS, NodeId(verifier), 7);
             assert_eq!(
-                directory.find_index(&create_address(1)).is_none(),
+                directory.indexes.get(&Address::default()).is_none(),
                 is_replaced
             );
             let expected = PROVIDERS[usize::from(is_replaced)];

@@ -137,7 +137,7 @@ impl BatchSender {
             total_work,
             indexes: (addresses
                 .iter()
-                .map(|address| directory.find_index(address)))
+                .map(|address| directory.indexes.get(address)))
             .collect(),
             addresses,
             resolvers,
@@ -185,7 +185,7 @@ impl BatchSender {
         let missing =
             (batch.addresses.iter().zip(&mut batch.indexes)).filter(|(_, index)| index.is_none());
         for ((address, index), found) in missing.zip(answer.unwrap_or_default()) {
-            *index = found.inspect(|found| directory.insert_index(*address, *found));
+            *index = found.inspect(|found| directory.indexes.insert(*address, *found));
         }
     }
 
