@@ -23,6 +23,9 @@ A search for a time uses the boundaries to choose one partition. A search for a 
 **Wrong first versions,** both found before the landing. Attempt numbers were per partition, so a directory's name could return while an old compaction still wrote there. And the balance tree survived
 the loss of the head, although it could then hold rows of a dropped branch.
 
+**The second reader** found that the 64 earlier blocks were read only for an empty head. A forward could then lose its reference for good, and on an indexer of some shards so could each one
+from another shard. They are now read whenever a partition turns incomplete, and other shards' payments get a row each meanwhile.
+
 ## Evidence
 
 `tests/indexer/partitions.rs` damages each file of a three-day index in two ways. Every statement, balance and search stays equal, and at most one partition is replaced.

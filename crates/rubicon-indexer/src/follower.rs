@@ -16,6 +16,7 @@ use crate::{
     ingest::TracedBlock,
     keys::{FIRST_TIME_KEY, encode_master_key},
     prefetch::{Prefetched, Prefetcher},
+    references::write_recent_references,
     rows::BlockRow,
     source::{LoadedMasterBlock, find_parent},
     tip::ShardTip,
@@ -149,6 +150,7 @@ pub(crate) async fn index_master_block(
     next: Prefetched,
 ) -> Result<()> {
     let (tip, master) = (database.get_tip(), &next.loaded.master);
+    let is_rebuilding = write_recent_references(database, history, master.summary.height).await?;
     let other_blocks = Vec::from_iter(
         std::iter::zip(&master.headers, &next.loaded.blocks)
             .filter(|(header, _)| !tip.shards.contains_key(&header.shard))
@@ -156,7 +158,7 @@ pub(crate) async fn index_master_block(
     );
     if !other_blocks.is_empty() {
         let job = database.run_job(move |reader| {
-            reader.write_references(&other_blocks, reader.may_lack_debits());
+            reader.write_references(&other_blocks, is_rebuilding || reader.may_lack_debits());
             Ok(())
         });
         job.await?;

@@ -30,7 +30,7 @@ use crate::{
     legacy,
     offline::{CHECKPOINT_REQUEST_FILE, INDEX_DIRECTORY, LOCK_FILE, list_generations},
     references::MISSING_REFERENCES_MESSAGE,
-    repair::{find_common_start, repair_partitions, write_earlier_references},
+    repair::{find_common_start, repair_partitions},
     service::Limits,
     tip::Tip,
 };
@@ -186,7 +186,6 @@ impl Indexer {
             // A subscriber gets each entry once, so its balance must be known by then.
             let index_blocks = async {
                 write_opening_anchors(&database, history, &config.load_opening_state).await?;
-                write_earlier_references(&database, history).await?;
                 let request_path = config.data_directory.join(CHECKPOINT_REQUEST_FILE);
                 follow_chain(&database, history, forks, &request_path, &mut shutdown).await
             };

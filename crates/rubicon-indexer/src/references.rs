@@ -5,22 +5,29 @@
 //! a message that emits another passes its reference on, and an entry without a known reference is
 //! indexed under [`UNKNOWN_REFERENCE`].
 
-use std::ops::Range;
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use rubicon_api::proto::HistoryGap;
 use rubicon_types::{Address, Hash, encode};
 
 use crate::{
-    database::Row,
+    History,
+    database::{Database, Row},
     error::Result,
     keys::{AccountIndex, Location, encode_reference_key},
     reader::{Order, Reader},
     rows::ReferenceRow,
-    source::LoadedBlock,
+    source::{LoadedBlock, LoadedMasterBlock},
 };
 
 pub(crate) const MISSING_REFERENCES_MESSAGE: &str = "a search by reference needs a rebuild, because an earlier \
     release made this index of only some shards. If the archive is complete, stop the indexer and delete its index directory";
+
+/// The master blocks within which nearly every forward or bounce follows its debit.
+const LOOKBACK_HEIGHTS: u64 = 64;
 
 /// No search has this reference.
 pub(crate) const UNKNOWN_REFERENCE: &[u8] = &[];
@@ -31,6 +38,31 @@ pub(crate) fn create_reference_row(id: &Hash, reference: &[u8]) -> Row {
         reference: reference.into(),
     });
     (encode_reference_key(id).into(), value.into())
+}
+
+/// Gives the head the references of the payments just below master height `end_height`, once an earlier partition
+/// is incomplete. Returns whether one is, so that a payment without a reference needs a row too.
+pub(crate) async fn write_recent_references(
+    database: &Arc<Database>,
+    history: &History,
+    end_height: u64,
+) -> Result<bool> {
+    let is_rebuilding = (database.get_partitions().iter()).any(|entry| entry.get_trees().is_err());
+    if is_rebuilding && !database.has_recent_references.load(Ordering::Relaxed) {
+        for height in end_height.saturating_sub(LOOKBACK_HEIGHTS).max(1)..end_height {
+            if let Some(master) = history.wait_for_master_block(height).await {
+                let loaded = LoadedMasterBlock::load(history, master).await?;
+                let blocks = Vec::from_iter(loaded.blocks.into_iter().flatten());
+                let job = database.run_job(move |reader| {
+                    reader.write_references(&blocks, true);
+                    Ok(())
+                });
+                job.await?;
+            }
+        }
+    }
+    (database.has_recent_references).store(is_rebuilding, Ordering::Relaxed);
+    Ok(is_rebuilding)
 }
 
 impl Reader<'_> {

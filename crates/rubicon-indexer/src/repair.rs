@@ -13,15 +13,11 @@ use crate::{
     follower::index_master_block,
     inbound::Inbound,
     prefetch::Prefetcher,
-    source::LoadedMasterBlock,
     tip::Tip,
 };
 
 /// One rebuild keeps about this many cores busy.
 const CORES_PER_REBUILD: usize = 4;
-/// A rebuild reads this many earlier master blocks for the references of forwards and bounces, if
-/// the partition that has them is being rebuilt too.
-const REFERENCE_LOOKBACK_HEIGHTS: u64 = 64;
 
 /// Rebuilds each incomplete partition, newest first and several at a time.
 ///
@@ -76,7 +72,6 @@ async fn rebuild_partition(
         return Ok(());
     };
     let rebuild = Arc::new(rebuild);
-    write_earlier_references(&rebuild, history).await?;
     // The head may return to its start, so what has expired only since then must stay.
     let retained = database.get_head().start.tip.clone();
     let (tip, end_height) = (rebuild.get_tip(), end.get_master_height());
@@ -111,35 +106,6 @@ async fn rebuild_partition(
         PartitionState::Complete(rebuild.get_head_trees()),
     );
     tracing::info!(start_height, end_height, "rebuilt a partition of the index");
-    Ok(())
-}
-
-/// If the head is empty and the partition before it is incomplete, gives it the references of the last payments there.
-pub(crate) async fn write_earlier_references(
-    database: &Arc<Database>,
-    history: &History,
-) -> Result<()> {
-    let (partitions, height) = (
-        database.get_partitions(),
-        database.get_tip().get_master_height(),
-    );
-    let [.., previous, head] = &partitions[..] else {
-        return Ok(());
-    };
-    if previous.get_trees().is_ok() || head.get_start_height() < height {
-        return Ok(());
-    }
-    for height in height.saturating_sub(REFERENCE_LOOKBACK_HEIGHTS) + 1..=height {
-        if let Some(master) = history.wait_for_master_block(height).await {
-            let loaded = LoadedMasterBlock::load(history, master).await?;
-            let blocks = Vec::from_iter(loaded.blocks.into_iter().flatten());
-            let job = database.run_job(move |reader| {
-                reader.write_references(&blocks, true);
-                Ok(())
-            });
-            job.await?;
-        }
-    }
     Ok(())
 }
 

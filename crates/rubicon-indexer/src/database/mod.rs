@@ -10,7 +10,10 @@ mod opening;
 mod partition;
 mod stored_tip;
 
-use std::{ops::Range, sync::Arc};
+use std::{
+    ops::Range,
+    sync::{Arc, atomic::AtomicBool},
+};
 
 use lsm_tree::{AbstractTree, SeqNo, Slice};
 use rubicon_api::Code;
@@ -51,6 +54,8 @@ pub(crate) struct Database {
     pub damage: SetOnce<(u64, String)>,
     /// See [`StoredTip::lacks_references`].
     pub lacks_references: bool,
+    /// Whether the references of the last master blocks can be read without the incomplete partitions.
+    pub has_recent_references: AtomicBool,
 }
 
 /// Logs and counts that the partition after `start_height` will be rebuilt.
@@ -79,6 +84,7 @@ impl Database {
             verifier,
             damage: SetOnce::new(),
             lacks_references: stored.lacks_references,
+            has_recent_references: AtomicBool::new(false),
         }
     }
 

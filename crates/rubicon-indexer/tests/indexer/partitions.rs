@@ -225,6 +225,30 @@ async fn adjacent_partitions_are_rebuilt_independently_with_their_references() {
 }
 
 #[tokio::test]
+async fn head_keeps_references_while_the_previous_partition_is_rebuilt() {
+    let mut chain = MockChain::start().await;
+    let rule = Action::SetForwarding {
+        target: get_address(2),
+        share_basis_points: 5000,
+    };
+    chain.submit_payment(1, rule);
+    // The rebuild of these blocks outlasts the indexing of the forward.
+    chain.run_ticks(500);
+    let payment = chain.submit_payment(0, create_transfers(&[(1, 100)]));
+    chain.run_ticks(1);
+    chain.time_ms += DAY_MS;
+    chain.run_ticks(1);
+    let directory = create_index(&chain).await;
+    delete_partition(directory.path(), 0);
+    chain.run_ticks(1);
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let request = create_statement_request(2);
+    let page = wait_until(async || client.get_statement(&request).await.ok()).await;
+    assert_eq!(page.entries[0].reference, payment.reference());
+}
+
+#[tokio::test]
 async fn blocks_that_only_a_lost_partition_held_become_a_gap() {
     let (chain, payments) = create_chain().await;
     let directory = create_index(&chain).await;
