@@ -1,7 +1,7 @@
 //! Times `build_block` on synthetic traffic.
 //!
 //! `cargo run --release -p rubicon-ledger --example build_benchmark -- [SUITE...]`, where a suite
-//! is `state`, `blocks`, `pieces`, `openings`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
+//! is `blocks`, `pieces`, `openings`, `threads`, `plain_threads`, `groups`, `isolation` or `backlog`. The default is all of them.
 //! Set `MIMALLOC_PURGE_DELAY=-1` to keep freed memory, as the servers do.
 
 mod pieces;
@@ -12,7 +12,7 @@ mod traffic;
 use std::{hint::black_box, sync::LazyLock, time::Instant};
 
 use rubicon_engine::{BlockInputs, InboundQueue, SlotPool};
-use rubicon_ledger::{Payments, PaymentsEngine, PaymentsState, SignedPayment};
+use rubicon_ledger::{Payments, PaymentsEngine, SignedPayment};
 use rubicon_types::{EpochConfig, Hash, Limits, ShardId};
 
 use crate::traffic::Traffic;
@@ -236,38 +236,6 @@ fn measure_groups() {
     }
 }
 
-/// The process's resident memory, on Linux.
-fn read_resident_bytes() -> Option<usize> {
-    let statistics = std::fs::read_to_string("/proc/self/statm").ok()?;
-    Some(statistics.split(' ').nth(1)?.parse::<usize>().ok()? * 4096)
-}
-
-/// Times a restart's steps. The memory figure holds only if this suite runs first.
-fn measure_state() {
-    fn measure<T>(name: &str, run: impl FnOnce() -> T) -> T {
-        let start = Instant::now();
-        let result = run();
-        println!("{name}: {:.2?}", start.elapsed());
-        result
-    }
-    const ACCOUNT_COUNT: usize = 1_000_000;
-    let traffic = Traffic::new(ACCOUNT_COUNT, 1);
-    let start_bytes = read_resident_bytes();
-    let state = measure("create 1,000,000 accounts", || traffic.create_state());
-    if let Some((start_bytes, end_bytes)) = start_bytes.zip(read_resident_bytes()) {
-        println!(
-            "{} bytes of memory per account",
-            end_bytes.saturating_sub(start_bytes) / ACCOUNT_COUNT
-        );
-    }
-    let snapshot = measure("capture a snapshot", || state.capture_snapshot());
-    let mut bytes = Vec::new();
-    measure("encode it", || snapshot.write_to(&mut bytes))
-        .expect("writing to a vector cannot fail");
-    measure("load and check it", || PaymentsState::from_snapshot(&bytes))
-        .expect("the snapshot is valid");
-}
-
 fn main() {
     let names: Vec<String> = std::env::args().skip(1).collect();
     let measure_shapes = || {
@@ -275,8 +243,7 @@ fn main() {
             measure_blocks(shape, Limits::default(), 1);
         }
     };
-    let suites: [(&str, fn()); 9] = [
-        ("state", measure_state),
+    let suites: [(&str, fn()); 8] = [
         ("blocks", measure_shapes),
         ("pieces", || {
             [TYPICAL, SKEWED, SCALE]
