@@ -18,6 +18,14 @@ pub(crate) fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts loading the first and the last cache line of `items`, which may be empty, without a branch.
+#[inline]
+pub(crate) fn prefetch_ends<T>(items: &[T]) {
+    let range = items.as_ptr_range();
+    prefetch_line(range.start.cast());
+    prefetch_line(range.end.cast::<i8>().wrapping_sub(1));
+}
+
 /// Starts loading the two cache lines at the start of `bytes`, which hold most of a message.
 #[inline]
 pub(crate) fn prefetch_start(bytes: &[u8]) {

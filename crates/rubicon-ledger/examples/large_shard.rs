@@ -49,7 +49,10 @@ impl DerivedAddresses {
         let path = format!("{snapshot_path}.addresses");
         let file = File::create_new(&path)?;
         std::fs::remove_file(path)?;
-        Ok(Arc::new(Self { opening_count, file }))
+        Ok(Arc::new(Self {
+            opening_count,
+            file,
+        }))
     }
 }
 
@@ -59,7 +62,8 @@ impl AddressStore for DerivedAddresses {
             return Ok(());
         };
         let bytes = Vec::from_iter(addresses.iter().map(|address| address.0));
-        self.file.write_all_at(bytes.as_flattened(), 32 * u64::from(position))
+        self.file
+            .write_all_at(bytes.as_flattened(), 32 * u64::from(position))
     }
 
     fn read_addresses(&self, indexes: &[u32], output: &mut [Address]) {
@@ -75,7 +79,11 @@ impl AddressStore for DerivedAddresses {
 
 fn print_memory(state: &PaymentsState) -> Result<(), Box<dyn Error>> {
     let statistics = std::fs::read_to_string("/proc/self/statm")?;
-    let page_count: f64 = statistics.split(' ').nth(1).ok_or("statm is short")?.parse()?;
+    let page_count: f64 = statistics
+        .split(' ')
+        .nth(1)
+        .ok_or("statm is short")?
+        .parse()?;
     let account_count = state.final_header().account_count;
     let account_bytes = page_count * 4096.0 / account_count as f64;
     println!("{account_count} accounts: the process has {account_bytes:.1} bytes for each");
@@ -138,7 +146,11 @@ fn create_queue(height: u64, mut destinations: Vec<Address>) -> InboundQueue {
             sender: destination,
             amount: 1,
         };
-        builder.push(Message { destination, lt, payload: &credit.encode() });
+        builder.push(Message {
+            destination,
+            lt,
+            payload: &credit.encode(),
+        });
     }
     let slices = vec![InboundSlice::new(ShardId(0), height, builder.finish())];
     let mut queue = InboundQueue::new();
@@ -152,29 +164,50 @@ fn measure_state(path: &str, new_count: u32) -> Result<(), Box<dyn Error>> {
     let opening_count = state.final_header().account_count as u32;
     measure_proofs("account proof", |index| {
         let address = derive_address(index * 7919 % opening_count);
-        encode(&state.prove_final_account(&address).expect("the account exists"))
+        encode(
+            &state
+                .prove_final_account(&address)
+                .expect("the account exists"),
+        )
     });
     measure_proofs("absence proof", |index| {
         let address = Address(Hash::of(&u64::from(index).to_le_bytes()).0);
-        encode(&state.prove_final_absence(&address).expect("the account is absent"))
+        encode(
+            &state
+                .prove_final_absence(&address)
+                .expect("the account is absent"),
+        )
     });
 
     let config = EpochConfig::new(1);
     let mut executor = Payments::new(&config);
     executor.opening_rule = OpeningRule::UNLIMITED;
-    let (engine, mut times) = (PaymentsEngine::new(executor, ShardId(0), &config), Vec::new());
+    let (engine, mut times) = (
+        PaymentsEngine::new(executor, ShardId(0), &config),
+        Vec::new(),
+    );
     for height in 1..=u64::from(new_count.div_ceil(BLOCK_ACCOUNT_COUNT).max(1)) {
         let first_index = state.final_header().account_count as u32;
         let indexes = first_index..first_index + BLOCK_ACCOUNT_COUNT;
-        let queue = create_queue(height, indexes.map(derive_address).map(find_public_key).collect());
+        let queue = create_queue(
+            height,
+            indexes.map(derive_address).map(find_public_key).collect(),
+        );
         let start = Instant::now();
-        engine.build_block(&mut state, &BlockInputs::new(height, height, Vec::new()), &queue, None)?;
+        engine.build_block(
+            &mut state,
+            &BlockInputs::new(height, height, Vec::new()),
+            &queue,
+            None,
+        )?;
         state.finalize_oldest();
         times.push(start.elapsed());
     }
     times.sort_unstable();
     let (median_time, max_time) = (times[times.len() / 2], times[times.len() - 1]);
-    println!("a block that opens {BLOCK_ACCOUNT_COUNT} accounts: {median_time:.1?} (at most {max_time:.1?})");
+    println!(
+        "a block that opens {BLOCK_ACCOUNT_COUNT} accounts: {median_time:.1?} (at most {max_time:.1?})"
+    );
     print_memory(&state)
 }
 

@@ -11,8 +11,8 @@ use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_engine::{InboundQueue, InboundSlice, QueueInputs, Segment};
 use rubicon_ledger::{
-    Account, ActionKind, OpeningRule, Payments, PaymentsBlock, PaymentsEngine,
-    PaymentsState, SignedPayment, decode_payments, find_public_key,
+    Account, ActionKind, OpeningRule, Payments, PaymentsBlock, PaymentsEngine, PaymentsState,
+    SignedPayment, decode_payments, find_public_key,
 };
 use rubicon_types::{Address, EpochConfig, Hash, ShardId};
 
@@ -59,7 +59,11 @@ impl Traffic {
             // Version 1 with `allow_gaps`, no reference, one transfer and a signature of zeros.
             batch.extend([1, 1]);
             batch.extend(self.addresses[shard][sender].0);
-            batch.extend([self.sequence, EXPIRY_MS].map(u64::to_le_bytes).as_flattened());
+            batch.extend(
+                [self.sequence, EXPIRY_MS]
+                    .map(u64::to_le_bytes)
+                    .as_flattened(),
+            );
             batch.extend([0, ActionKind::Transfers as u8, 1]);
             batch.extend(recipient.0);
             batch.extend(self.random.random_range(1..100_000u64).to_le_bytes());
@@ -77,7 +81,11 @@ struct Replica {
 }
 
 /// Runs `step` on every replica in turn, and adds the time to `total_s`.
-fn run_step(replicas: &mut [Replica], total_s: &mut f64, mut step: impl FnMut(usize, &mut Replica)) {
+fn run_step(
+    replicas: &mut [Replica],
+    total_s: &mut f64,
+    mut step: impl FnMut(usize, &mut Replica),
+) {
     let start = Instant::now();
     (replicas.iter_mut().enumerate()).for_each(|(shard, replica)| step(shard, replica));
     *total_s += start.elapsed().as_secs_f64();
@@ -88,7 +96,11 @@ fn create_queue(replicas: &[Replica], destination: ShardId, master_height: u64) 
     let blocks = replicas.iter().filter_map(|replica| replica.block.as_ref());
     let slices = blocks.filter_map(|block| {
         let slice = block.diff.get_slice(destination)?.clone();
-        Some(InboundSlice::new(block.header.shard, block.header.height, slice))
+        Some(InboundSlice::new(
+            block.header.shard,
+            block.header.height,
+            slice,
+        ))
     });
     let (mut queue, slices) = (InboundQueue::new(), slices.collect());
     queue.insert(master_height, Arc::new(Segment { slices }));
@@ -98,7 +110,13 @@ fn create_queue(replicas: &[Replica], destination: ShardId, master_height: u64) 
 /// Returns the seconds of each of [`STEPS`].
 #[inline(never)]
 fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f64; 5] {
-    let [mut decode_s, mut externals_s, mut queue_s, mut finish_s, mut free_s] = [0.0; 5];
+    let [
+        mut decode_s,
+        mut externals_s,
+        mut queue_s,
+        mut finish_s,
+        mut free_s,
+    ] = [0.0; 5];
     let shards = (0..replicas.len() as u8).map(ShardId);
     let queues = Vec::from_iter(shards.map(|shard| create_queue(replicas, shard, tick)));
     run_step(replicas, &mut externals_s, |_, replica| {
@@ -106,22 +124,42 @@ fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f
     });
     for (piece_index, batches) in batches.into_iter().enumerate() {
         if piece_index == LEADING_PIECE_COUNT {
-            let inputs = QueueInputs { master_ref: tick, work_budget: u64::MAX };
-            run_step(replicas, &mut queue_s, |shard, Replica { engine, state, .. }| {
-                (engine.add_queue(state, inputs, &queues[shard], None)).expect("the queue is complete");
-            });
+            let inputs = QueueInputs {
+                master_ref: tick,
+                work_budget: u64::MAX,
+            };
+            run_step(
+                replicas,
+                &mut queue_s,
+                |shard, Replica { engine, state, .. }| {
+                    (engine.add_queue(state, inputs, &queues[shard], None))
+                        .expect("the queue is complete");
+                },
+            );
         }
         run_step(replicas, &mut decode_s, |shard, replica| {
             let payments = decode_payments(&Hash::ZERO, batches[shard].clone());
             replica.pieces.push(payments.expect("the batch is valid"));
         });
-        run_step(replicas, &mut externals_s, |_, Replica { engine, state, pieces, .. }| {
-            (engine.add_externals(state, &pieces[piece_index], None)).expect("the block has room");
-        });
+        run_step(
+            replicas,
+            &mut externals_s,
+            |_,
+             Replica {
+                 engine,
+                 state,
+                 pieces,
+                 ..
+             }| {
+                (engine.add_externals(state, &pieces[piece_index], None))
+                    .expect("the block has room");
+            },
+        );
     }
     run_step(replicas, &mut free_s, |_, replica| replica.block = None);
     run_step(replicas, &mut finish_s, |_, replica| {
-        let block = (replica.engine.finish_block(&mut replica.state, None)).expect("the block is open");
+        let block =
+            (replica.engine.finish_block(&mut replica.state, None)).expect("the block is open");
         assert!(block.outcomes.iter().all(|&outcome| outcome == 0));
         assert_eq!(block.header.progress.backlog_count, 0);
         replica.block = Some(block);
@@ -138,8 +176,12 @@ fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f
 fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1));
     let get_argument = |index: usize, default| arguments.get(index).map_or(default, String::as_str);
-    let [shard_count, account_count, tick_count] = [(0, "64"), (1, "78000"), (3, "12")]
-        .map(|(index, default)| get_argument(index, default).parse::<usize>().expect("expected a number"));
+    let [shard_count, account_count, tick_count] =
+        [(0, "64"), (1, "78000"), (3, "12")].map(|(index, default)| {
+            get_argument(index, default)
+                .parse::<usize>()
+                .expect("expected a number")
+        });
     let (mode, mut random) = (get_argument(2, "zipf"), StdRng::seed_from_u64(1));
     let mut addresses = vec![Vec::new(); shard_count];
     while addresses.iter().any(|list| list.len() < account_count) {
@@ -152,27 +194,41 @@ fn main() {
     executor.opening_rule = OpeningRule::UNLIMITED;
     let create_replica = |(shard, addresses): (ShardId, &Vec<Address>)| Replica {
         engine: PaymentsEngine::new(Clone::clone(&executor), shard, &config),
-        state: PaymentsState::from_genesis_accounts(shard, addresses.iter().map(|&address| (address, Account::new(1 << 40)))),
+        state: PaymentsState::from_genesis_accounts(
+            shard,
+            addresses
+                .iter()
+                .map(|&address| (address, Account::new(1 << 40))),
+        ),
         pieces: Vec::new(),
         block: None,
     };
     let mut replicas = Vec::from_iter((0..).map(ShardId).zip(&addresses).map(create_replica));
     let mut traffic = Traffic {
         addresses,
-        exponents: if mode == "zipf" { (0.6, 0.99) } else { (0.0, 0.0) },
+        exponents: if mode == "zipf" {
+            (0.6, 0.99)
+        } else {
+            (0.0, 0.0)
+        },
         has_new_recipients: mode == "new",
         random,
         sequence: 0,
     };
     let mut samples = Vec::new();
     for tick in 1..=tick_count as u64 {
-        let create_batches = |_| (0..shard_count).map(|shard| traffic.create_batch(shard)).collect();
+        let create_batches = |_| {
+            (0..shard_count)
+                .map(|shard| traffic.create_batch(shard))
+                .collect()
+        };
         let batches = (0..PIECE_COUNT).map(create_batches).collect();
         let times_s = run_tick(&mut replicas, batches, tick);
         // The first tick has no credits, and the second still grows the heap.
         samples.extend((tick > 2).then_some(times_s));
     }
-    let convert_to_ns = |time_s: f64| time_s * 1e9 / (shard_count * PIECE_COUNT * PIECE_PAYMENT_COUNT) as f64;
+    let convert_to_ns =
+        |time_s: f64| time_s * 1e9 / (shard_count * PIECE_COUNT * PIECE_PAYMENT_COUNT) as f64;
     let mut total_ns = 0.0;
     for (index, name) in STEPS.into_iter().enumerate() {
         samples.sort_by(|left, right| left[index].total_cmp(&right[index]));
@@ -181,5 +237,8 @@ fn main() {
         total_ns += median_ns;
     }
     let max_finish_s = (samples.iter().map(|times_s| times_s[3])).fold(0.0, f64::max);
-    println!("slowest finish {:.0}; total {total_ns:.0} ns per payment", convert_to_ns(max_finish_s));
+    println!(
+        "slowest finish {:.0}; total {total_ns:.0} ns per payment",
+        convert_to_ns(max_finish_s)
+    );
 }

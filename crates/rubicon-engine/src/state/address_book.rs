@@ -17,7 +17,8 @@ use rubicon_types::{
 
 use super::{
     AddressStore,
-    index::{AddressIndex, Bucket, NO_INDEX, find_position},
+    bucket_pool::BucketPool,
+    index::{AddressIndex, NO_INDEX, find_position},
     nodes::NodeArray,
     tree::{ADDRESS_PAGE_LENGTH, ADDRESS_PAGE_LEVEL, ColumnTree, TreeUndo},
 };
@@ -28,7 +29,7 @@ use crate::{
 };
 
 /// The lookups whose cache misses overlap.
-pub(super) const LOOKUP_BATCH_LENGTH: usize = 128;
+pub(super) const LOOKUP_BATCH_LENGTH: usize = 256;
 
 #[derive(Debug)]
 pub(crate) struct AddressBook {
@@ -91,7 +92,7 @@ impl AddressBook {
         store: Arc<dyn AddressStore>,
         account_count: usize,
         last_page: Vec<Address>,
-        buckets: Vec<Bucket>,
+        buckets: BucketPool,
         [page_nodes, bucket_nodes]: [NodeArray; 2],
     ) -> Self {
         Self {
@@ -158,14 +159,9 @@ impl AddressBook {
         indexes: &mut [u32],
         prefetch_account: impl Fn(u32),
     ) {
-        let mut keys = [0; LOOKUP_BATCH_LENGTH];
-        let keys = &mut keys[..addresses.len()];
-        (keys.iter_mut().zip(addresses)).for_each(|(key, address)| *key = compute_key(address));
-        self.tables.read().index.find_candidates(keys, indexes);
-
+        (self.tables.read().index).find_candidates(addresses, indexes, prefetch_account);
         let (mut candidates, mut candidate_count) = ([0; LOOKUP_BATCH_LENGTH], 0);
         for &index in indexes.iter().filter(|&&index| index != NO_INDEX) {
-            prefetch_account(index);
             candidates[candidate_count] = index;
             candidate_count += 1;
         }
@@ -221,14 +217,15 @@ impl AddressBook {
     /// The addresses at `indexes`, which must exist. Fails if the index contradicts one.
     pub fn get_addresses(&self, indexes: &[u32]) -> Result<Vec<Address>, DamagedAddresses> {
         let mut addresses = vec![Address::default(); indexes.len()];
-        let (mut keys, mut candidates) = ([0; LOOKUP_BATCH_LENGTH], [0; LOOKUP_BATCH_LENGTH]);
+        let mut candidates = [0; LOOKUP_BATCH_LENGTH];
         let batches = addresses.chunks_mut(LOOKUP_BATCH_LENGTH);
         for (indexes, addresses) in indexes.chunks(LOOKUP_BATCH_LENGTH).zip(batches) {
             self.read_addresses(indexes, addresses);
-            (keys.iter_mut().zip(&*addresses))
-                .for_each(|(key, address)| *key = compute_key(address));
             let candidates = &mut candidates[..indexes.len()];
-            self.tables.read().index.find_candidates(&keys, candidates);
+            self.tables
+                .read()
+                .index
+                .find_candidates(addresses, candidates, |_| {});
             for ((&index, &candidate), address) in indexes.iter().zip(&*candidates).zip(&*addresses)
             {
                 if candidate != index && self.find(address, usize::MAX) != Some(index) {
@@ -279,7 +276,7 @@ impl AddressBook {
         let (mut added, mut merged) = (Vec::new(), Vec::new());
         for (batch, upcoming) in pair_batches(&groups) {
             for group in upcoming {
-                let bucket = &tables.index.buckets[get_bucket_index(group)];
+                let bucket = tables.index.buckets.get_bucket(get_bucket_index(group));
                 prefetch(&bucket[..bucket.len().min(128)]);
                 (group.iter().take(16))
                     .for_each(|&item| prefetch(&addresses[item as u32 as usize]));
@@ -298,7 +295,8 @@ impl AddressBook {
                 if let Some(pair) = added.windows(2).find(|pair| pair[0].1 == pair[1].1) {
                     return Err(*pair[0].1);
                 }
-                let (old, mut copied_count) = (&tables.index.buckets[get_bucket_index(group)], 0);
+                let (old, mut copied_count) =
+                    (tables.index.buckets.get_bucket(get_bucket_index(group)), 0);
                 merged.clear();
                 for &(key, address, index) in &added {
                     let position = self
@@ -312,7 +310,7 @@ impl AddressBook {
                     copied_count = position;
                 }
                 merged.extend_from_slice(&old[copied_count..]);
-                tables.index.buckets[get_bucket_index(group)] = merged.as_slice().into();
+                (tables.index.buckets).set_bucket(get_bucket_index(group), &merged);
                 changed_buckets.push(get_bucket_index(group) as u32);
             }
         }

@@ -5,8 +5,6 @@ use std::{fmt::Debug, io};
 use parking_lot::RwLock;
 use rubicon_types::Address;
 
-use crate::prefetch::prefetch;
-
 /// The final accounts' addresses, by index. An address never changes once it is written.
 ///
 /// The engine checks everything that it reads, so the storage needs no checksums, and may lose data.
@@ -62,7 +60,6 @@ impl AddressStore for MemoryAddresses {
             let page = pages.get(index as usize / PAGE_LENGTH)?.as_ref()?;
             Some(&page[index as usize % PAGE_LENGTH])
         };
-        indexes.iter().filter_map(get_address).for_each(prefetch);
         for (index, address) in indexes.iter().zip(output) {
             *address = get_address(index).map_or_else(Address::default, |stored| stored.0);
         }

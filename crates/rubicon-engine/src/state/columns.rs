@@ -53,7 +53,7 @@ impl Columns {
         accounts: impl IntoIterator<Item = (Address, A)>,
         store: Arc<dyn AddressStore>,
     ) -> Result<Self, BlockError> {
-        let book = AddressBook::new(store, 0, Vec::new(), Vec::new(), Default::default());
+        let book = AddressBook::new(store, 0, Vec::new(), Default::default(), Default::default());
         let mut columns = Self::new(
             Default::default(),
             Default::default(),

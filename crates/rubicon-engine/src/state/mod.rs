@@ -4,6 +4,7 @@
 
 mod address_book;
 mod address_store;
+mod bucket_pool;
 mod changes;
 mod checkpoint;
 mod columns;

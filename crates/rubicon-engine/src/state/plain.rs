@@ -3,9 +3,13 @@
 //! Copying a page on its first write would copy a whole shard within a few blocks of uniform traffic. Instead
 //! the state writes in place, and first hands each live snapshot the value that it overwrites.
 
-use std::sync::{
-    Arc, Weak,
-    atomic::{AtomicU64, Ordering, fence},
+use std::{
+    ops::Deref,
+    ptr::NonNull,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering, fence},
+    },
 };
 
 use parking_lot::Mutex;
@@ -16,7 +20,8 @@ use rubicon_types::{
 
 use crate::prefetch::prefetch;
 
-const PAGE_LENGTH: usize = 4096;
+/// The allocator wastes 3% on pages of 16 KiB, but 14% on those of 8 or 64 KiB.
+const PAGE_LENGTH: usize = 1024;
 const PAGE_LEAF_COUNT: usize = PAGE_LENGTH / LEAF_ACCOUNT_COUNT;
 
 pub(crate) type PlainBytes = [u8; PlainAccount::BYTES];
@@ -43,15 +48,46 @@ impl Cell {
 }
 
 #[derive(Debug, Default)]
-#[repr(align(64))]
 struct Leaf([Cell; LEAF_ACCOUNT_COUNT]);
 
-/// The box keeps the reference counts out of the allocation, which would otherwise waste a fifth of its size class.
-type Page = Arc<Box<[Leaf; PAGE_LEAF_COUNT]>>;
+/// For any other alignment, mimalloc pads the allocation into its next size class, which is a quarter larger.
+#[derive(Debug)]
+#[repr(align(4096))]
+struct PageLeaves([Leaf; PAGE_LEAF_COUNT]);
 
-fn create_page() -> Page {
-    let leaves = Box::from_iter((0..PAGE_LEAF_COUNT).map(|_| Leaf::default()));
-    Arc::new(leaves.try_into().expect("the length is PAGE_LEAF_COUNT"))
+/// Like an `Arc<PageLeaves>`, whose reference counts would push the allocation into a larger size class.
+#[derive(Clone, Debug)]
+struct Page {
+    /// Points into `_owner`, which spares each access a cache miss.
+    leaves: NonNull<PageLeaves>,
+    _owner: Arc<Box<PageLeaves>>,
+}
+
+// SAFETY: a page only gives shared access to atomics, which `_owner` keeps alive.
+unsafe impl Send for Page {}
+// SAFETY: as above.
+unsafe impl Sync for Page {}
+
+impl Page {
+    fn new() -> Self {
+        let owner = Arc::new(Box::new(PageLeaves(std::array::from_fn(|_| {
+            Leaf::default()
+        }))));
+        Self {
+            leaves: NonNull::from(&**owner),
+            _owner: owner,
+        }
+    }
+}
+
+impl Deref for Page {
+    type Target = [Leaf];
+
+    #[inline]
+    fn deref(&self) -> &[Leaf] {
+        // SAFETY: the box in `_owner` outlives `self`, and is never moved or borrowed mutably.
+        unsafe { &self.leaves.as_ref().0 }
+    }
 }
 
 /// Cells beyond the length are zeros.
@@ -104,7 +140,7 @@ impl PlainColumn {
 
     #[inline]
     pub fn prefetch_leaf(&self, leaf_index: u32) {
-        prefetch(self.get_leaf(leaf_index));
+        (self.get_leaf(leaf_index).0.iter().step_by(4)).for_each(prefetch);
     }
 
     #[inline]
@@ -130,7 +166,7 @@ impl PlainColumn {
     pub fn resize(&mut self, length: usize) {
         (length..self.length)
             .for_each(|index| self.get_cell(index as u32).store(PlainAccount::default()));
-        (self.pages).resize_with(length.div_ceil(PAGE_LENGTH), create_page);
+        (self.pages).resize_with(length.div_ceil(PAGE_LENGTH), Page::new);
         self.length = length;
     }
 

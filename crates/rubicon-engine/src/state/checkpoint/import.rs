@@ -3,16 +3,16 @@
 use std::{marker::PhantomData, sync::Arc};
 
 use parking_lot::Mutex;
-use rubicon_types::{Address, DecodeError, state_tree::Column};
+use rubicon_types::{Address, DecodeError, absence::count_buckets, state_tree::Column};
 
 use super::{ChunkId, Manifest};
 use crate::{
     AddressStore, Executor, ShardState, SnapshotError,
     state::{
         address_book::AddressBook,
+        bucket_pool::BucketPool,
         columns::Columns,
         extension_table::{ExtendedAccount, ExtensionTable},
-        index::Bucket,
         nodes::NodeArray,
         plain::PlainColumn,
     },
@@ -26,6 +26,7 @@ pub struct StateImport<E> {
     store: Arc<dyn AddressStore>,
     /// By chunk number.
     parts: Mutex<Vec<Parts>>,
+    buckets: Mutex<BucketPool>,
     _executor: PhantomData<E>,
 }
 
@@ -33,7 +34,7 @@ pub struct StateImport<E> {
 struct Parts {
     accounts: Option<AccountsPart>,
     has_addresses: bool,
-    index: Option<(Vec<Bucket>, NodeArray)>,
+    bucket_nodes: Option<NodeArray>,
 }
 
 #[derive(Debug)]
@@ -52,6 +53,7 @@ impl<E: Executor> StateImport<E> {
             parts: Mutex::new(manifest.nodes.iter().map(|_| Parts::default()).collect()),
             manifest,
             store,
+            buckets: Mutex::default(),
             _executor: PhantomData,
         }
     }
@@ -64,6 +66,7 @@ impl<E: Executor> StateImport<E> {
     /// Imports the state of `manifest` instead, and keeps the chunks that are the same in it.
     pub fn rebase(self, manifest: Manifest) -> Self {
         let mut import = Self::new(manifest, self.store);
+        import.buckets = self.buckets;
         let parts = (import.parts.get_mut().iter_mut()).zip(self.parts.into_inner());
         for (number, (new, old)) in (0..).zip(parts) {
             let is_unchanged = |column| {
@@ -73,7 +76,7 @@ impl<E: Executor> StateImport<E> {
             *new = Parts {
                 accounts: old.accounts.filter(|_| is_unchanged(Column::Accounts)),
                 has_addresses: old.has_addresses && is_unchanged(Column::Addresses),
-                index: old.index.filter(|_| is_unchanged(Column::Index)),
+                bucket_nodes: old.bucket_nodes.filter(|_| is_unchanged(Column::Index)),
             };
         }
         import
@@ -102,9 +105,14 @@ impl<E: Executor> StateImport<E> {
             }
             Column::Index => {
                 let chunk = manifest.read_index_chunk(id.number, bytes)?;
-                let buckets = chunk.buckets.into_iter().map(Bucket::from).collect();
-                let part = (buckets, NodeArray::from_nodes(&chunk.leaves));
-                self.parts.lock()[number].index = Some(part);
+                let first_index = count_buckets(manifest.get_account_range(id.number).start);
+                let mut buckets = self.buckets.lock();
+                buckets.resize(count_buckets(manifest.header.account_count as usize));
+                (first_index..)
+                    .zip(chunk.buckets)
+                    .for_each(|(index, entries)| buckets.set_bucket(index, entries));
+                drop(buckets);
+                self.parts.lock()[number].bucket_nodes = Some(NodeArray::from_nodes(&chunk.leaves));
             }
         }
         Ok(())
@@ -133,7 +141,7 @@ impl<E: Executor> StateImport<E> {
         let is_missing = |id: &ChunkId| match (id.column, &parts[id.number as usize]) {
             (Column::Accounts, parts) => parts.accounts.is_none(),
             (Column::Addresses, parts) => !parts.has_addresses,
-            (Column::Index, parts) => parts.index.is_none(),
+            (Column::Index, parts) => parts.bucket_nodes.is_none(),
         };
         self.manifest.list_chunks().filter(is_missing).collect()
     }
@@ -146,16 +154,17 @@ impl<E: Executor> StateImport<E> {
         let (mut plain, mut extensions) = (PlainColumn::default(), ExtensionTable::default());
         let [mut account_leaves, mut page_nodes, mut bucket_nodes]: [NodeArray; 3] =
             Default::default();
-        let (mut buckets, mut last_page) = (Vec::new(), Vec::new());
+        let (mut buckets, mut last_page) = (self.buckets.into_inner(), Vec::new());
+        buckets.resize(count_buckets(self.manifest.header.account_count as usize));
         for parts in self.parts.into_inner() {
-            let (accounts, index) = (parts.accounts.zip(parts.index)).expect("no chunk is missing");
+            let (accounts, nodes) =
+                (parts.accounts.zip(parts.bucket_nodes)).expect("no chunk is missing");
             plain.append(accounts.plain);
             (accounts.extended.into_iter()).for_each(|account| extensions.insert(account));
             account_leaves.append(accounts.leaves);
             page_nodes.append(accounts.page_nodes);
             last_page = accounts.last_page;
-            buckets.extend(index.0);
-            bucket_nodes.append(index.1);
+            bucket_nodes.append(nodes);
         }
         let book = AddressBook::new(
             self.store,
