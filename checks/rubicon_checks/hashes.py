@@ -2,6 +2,7 @@
 
 import struct
 from collections.abc import Iterable
+from itertools import groupby
 from pathlib import Path
 from typing import NamedTuple
 
@@ -116,10 +117,11 @@ def compute_diff_root(slices: Iterable[list[Json]]) -> bytes:
 def compute_input_hashes(block: Json) -> dict[str, bytes]:
     """Returns the hashes that follow from the exported messages alone, by header field."""
     groups_hasher, externals = blake3(), {}
+    inbound: list[tuple[tuple[int, int, int, int], bytes]] = []
     for group in block["groups"]:
         encoding, is_hashed = bytearray(b"\0"), True
         for slot in group["slots"]:
-            encoding += b"\1" + decode_address(slot["account"])
+            encoding += b"\1"
             for message in slot["messages"]:
                 source = message["source"]
                 if source["type"] == "external":
@@ -127,10 +129,14 @@ def compute_input_hashes(block: Json) -> dict[str, bytes]:
                     is_hashed = False
                 else:
                     payload = encode_transfer(source["transfer"])
-                    encoding += struct.pack("<BQBQI", 4, *parse_key(source["key"]))
-                    encoding += struct.pack("<QB", source["emitted_lt"], len(payload)) + payload
+                    key = parse_key(source["key"])
+                    encoding += struct.pack("<BQBQI", 4, *key)
+                    framing = struct.pack("<QB", source["emitted_lt"], len(payload))
+                    inbound.append((key, decode_address(slot["account"]) + framing + payload))
         if is_hashed:
             groups_hasher.update(bytes(encoding))
+    for _, entries in groupby(sorted(inbound), lambda entry: entry[0][:3]):
+        groups_hasher.update(blake3(b"".join(content for _, content in entries)).digest())
     groups_hasher.update(struct.pack("<Q", block["header"]["end_lt"]))
     externals_hasher = blake3()
     for _, payment in sorted(externals.items()):

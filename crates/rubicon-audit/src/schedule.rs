@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use foldhash::HashMap;
-use rubicon_types::{Address, Hash, Header, QueueKey, TracedMessage, TracedSource};
+use rubicon_types::{
+    Address, Hash, Header, Message, QueueKey, TracedMessage, TracedSource, hash_inbound_messages,
+};
 
 use crate::{
     ViolationKind,
@@ -45,6 +47,9 @@ pub(crate) struct ScheduleChecker {
     encoded_plan: Vec<u8>,
     /// Where the current group starts in `encoded_plan`.
     group_offset: usize,
+    /// The key, destination, logical time and range in `payloads` of each inbound message.
+    inbound: Vec<(QueueKey, Address, u64, Range<usize>)>,
+    payloads: Vec<u8>,
 }
 
 impl ScheduleChecker {
@@ -57,7 +62,7 @@ impl ScheduleChecker {
 
     pub fn start_slot(&mut self, account: Address, violations: &mut Violations) {
         self.finish_slot();
-        self.encode_step((SLOT_TAG, account));
+        self.encode_step(SLOT_TAG);
         let activity = self
             .finished_slots
             .get(&account)
@@ -120,8 +125,11 @@ impl ScheduleChecker {
                 emitted_lt,
                 payload,
             } => {
-                self.encode_step((INTERNAL_TAG, key, emitted_lt, payload.len() as u8));
-                self.encoded_plan.extend_from_slice(payload);
+                self.encode_step((INTERNAL_TAG, key));
+                let destination = self.slot.map(|(account, _)| account).unwrap_or_default();
+                let start = self.payloads.len();
+                self.payloads.extend_from_slice(payload);
+                (self.inbound).push((key, destination, emitted_lt, start..self.payloads.len()));
                 self.max_inbound_lt = self.max_inbound_lt.max(Some(emitted_lt));
                 MessageRank::Internal(key)
             }
@@ -202,6 +210,19 @@ impl ScheduleChecker {
 
     pub fn finish_block(&mut self, parent: &Header, header: &Header, violations: &mut Violations) {
         self.check_logical_times(parent, header, violations);
+        let messages = self.inbound.drain(..).map(|(key, destination, lt, range)| {
+            let payload = &self.payloads[range];
+            (
+                key,
+                Message {
+                    destination,
+                    lt,
+                    payload,
+                },
+            )
+        });
+        (self.encoded_plan).extend(hash_inbound_messages(messages.collect()));
+        self.payloads.clear();
         self.encode_step(header.end_lt);
         let expected = Hash::of(&self.encoded_plan);
         violations.check_equal(

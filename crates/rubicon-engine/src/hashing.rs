@@ -25,8 +25,9 @@ impl StreamHasher {
 
     #[cold]
     fn flush(&mut self) {
-        self.hasher.update(&self.buffer[..Self::FLUSH_BYTES]);
-        self.buffer.drain(..Self::FLUSH_BYTES);
+        let length = self.buffer.len() - self.buffer.len() % Self::FLUSH_BYTES;
+        self.hasher.update(&self.buffer[..length]);
+        self.buffer.drain(..length);
     }
 
     pub fn finish(mut self) -> Hash {

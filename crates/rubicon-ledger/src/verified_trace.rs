@@ -7,7 +7,7 @@ use borsh::BorshSerialize;
 use bytes::Bytes;
 use rubicon_types::{
     BlockTrace, DecodeError, Hash, Header, Message, QueueDiff, ShardId, SliceBuilder, TraceEvent,
-    TracedMessage, TracedSource, build_outcome_tree,
+    TracedMessage, TracedSource, build_outcome_tree, hash_inbound_messages,
 };
 
 use crate::{Outcome, SignedPayment, Transfer, TransferKind, create_outcome_leaf, list_bounces};
@@ -72,11 +72,11 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
     )?;
     let (mut messages, mut plan) = (
         Vec::with_capacity(message_count),
-        Vec::with_capacity(message_count * 128),
+        Vec::with_capacity(message_count * 24),
     );
     let queue_start = header.leading_external_count as usize;
     let hashed_indexes = queue_start..queue_start + header.internal_count as usize;
-    let (mut previous_event, mut account) = (None, None);
+    let (mut previous_event, mut account, mut inbound) = (None, None, Vec::new());
     for event in trace.events() {
         let event = event?;
         let is_hashed = hashed_indexes.contains(&messages.len());
@@ -96,7 +96,7 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
             TraceEvent::Group => append(&mut plan, 0u8),
             TraceEvent::Slot(address) => {
                 account = Some(address);
-                append(&mut plan, (1u8, address));
+                append(&mut plan, 1u8);
             }
             TraceEvent::Message(traced) => {
                 match traced.source {
@@ -117,8 +117,17 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
                         emitted_lt,
                         payload,
                     } => {
-                        append(&mut plan, (4u8, key, emitted_lt, payload.len() as u8));
-                        plan.extend_from_slice(payload);
+                        append(&mut plan, (4u8, key));
+                        check(is_hashed, "groups_hash")?;
+                        let destination = account.expect("a slot precedes its messages");
+                        inbound.push((
+                            key,
+                            Message {
+                                destination,
+                                lt: emitted_lt,
+                                payload,
+                            },
+                        ));
                     }
                 }
                 messages.push(traced);
@@ -128,6 +137,7 @@ fn list_messages(trace: &BlockTrace) -> Result<Vec<TracedMessage<'_>>, DecodeErr
             plan.truncate(plan_length);
         }
     }
+    plan.extend(hash_inbound_messages(inbound));
     append(&mut plan, header.end_lt);
     check(
         messages.len() == message_count && Hash::of(&plan) == header.groups_hash,

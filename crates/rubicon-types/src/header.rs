@@ -87,7 +87,7 @@ pub struct Header {
     pub externals_hash: Hash,
     /// The Merkle root of each external's [`OutcomeLeaf`](crate::OutcomeLeaf), in input order.
     pub outcomes_root: Hash,
-    /// The hash of the queue's groups, their slots and their messages.
+    /// The hash of the queue's groups, their slots, their messages' keys, and [those messages](crate::hash_inbound_messages).
     pub groups_hash: Hash,
     /// The [commitment](crate::state_tree) to the accounts after this block.
     pub state_root: Hash,

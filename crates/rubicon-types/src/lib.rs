@@ -96,7 +96,9 @@ pub use shard::{MAX_SHARDS, ShardId, ShardSet};
 pub use signature_hints::{
     compute_signature_hints, find_forged_signatures, verify_hinted_signatures,
 };
-pub use slice::{MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof};
+pub use slice::{
+    MAX_PAYLOAD_BYTES, Message, QueueDiff, Slice, SliceBuilder, SliceProof, hash_inbound_messages,
+};
 pub use topology::{
     DEFAULT_SITE, MemberStatus, NodeEntry, NodeId, Placement, Role, SiteId, Topology,
     check_site_name,

@@ -6,8 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Address, ByteReader, DecodeError, Hash, Header, ShardId, ShardSet, batch_hash::hash_inputs,
-    merkle,
+    Address, ByteReader, DecodeError, Hash, Header, QueueKey, ShardId, ShardSet,
+    batch_hash::hash_inputs, merkle,
 };
 
 /// The maximum size of an internal message's payload.
@@ -58,11 +58,21 @@ impl<'a> Message<'a> {
 }
 
 /// One block's messages to one shard, concatenated in (destination, lt) order. Cheap to clone.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub struct Slice {
     bytes: Bytes,
     offsets: Arc<[u32]>,
+    /// Known for the slices of a [`QueueDiff`], and their later clones.
+    hash: Option<Hash>,
 }
+
+impl PartialEq for Slice {
+    fn eq(&self, other: &Self) -> bool {
+        self.bytes == other.bytes
+    }
+}
+
+impl Eq for Slice {}
 
 impl Slice {
     /// Decodes a slice, checking its framing and order.
@@ -87,7 +97,13 @@ impl Slice {
         Ok(Self {
             bytes,
             offsets: offsets.into(),
+            hash: None,
         })
+    }
+
+    /// The BLAKE3 hash of the encoding.
+    pub fn compute_hash(&self) -> Hash {
+        self.hash.unwrap_or_else(|| Hash::of(&self.bytes))
     }
 
     /// The encoding.
@@ -150,6 +166,20 @@ impl Slice {
     }
 }
 
+/// The part of [`Header::groups_hash`] that has the content of a block's inbound `messages`: for each source
+/// slice in key order, the hash of those of its messages. So a replica hashes no slice again that it runs whole.
+pub fn hash_inbound_messages(mut messages: Vec<(QueueKey, Message<'_>)>) -> Vec<u8> {
+    messages.sort_unstable_by_key(|(key, _)| *key);
+    let get_source = |key: &QueueKey| (key.master_height, key.source_shard, key.source_height);
+    let (mut hashes, mut bytes) = (Vec::new(), Vec::new());
+    for messages in messages.chunk_by(|left, right| get_source(&left.0) == get_source(&right.0)) {
+        bytes.clear();
+        (messages.iter()).for_each(|(_, message)| message.write_to(&mut bytes));
+        hashes.extend(Hash::of(&bytes).0);
+    }
+    hashes
+}
+
 /// Builds a [`Slice`] from messages that are already in order.
 #[derive(Debug, Default)]
 pub struct SliceBuilder {
@@ -178,6 +208,7 @@ impl SliceBuilder {
         Slice {
             bytes: self.bytes.into(),
             offsets: self.offsets.into(),
+            hash: None,
         }
     }
 }
@@ -193,7 +224,7 @@ pub struct QueueDiff {
 impl QueueDiff {
     /// Hashes `slices`, which must be in ascending shard order. Empty slices are left out.
     pub fn new(slices: impl IntoIterator<Item = (ShardId, Slice)>) -> Self {
-        let (shards, slices): (Vec<ShardId>, Vec<Slice>) = slices
+        let (shards, mut slices): (Vec<ShardId>, Vec<Slice>) = slices
             .into_iter()
             .filter(|(_, slice)| !slice.is_empty())
             .unzip();
@@ -203,6 +234,7 @@ impl QueueDiff {
         );
         let encodings = Vec::from_iter(slices.iter().map(|slice| &slice.bytes[..]));
         let tree = merkle::Tree::new(hash_inputs(&encodings));
+        (slices.iter_mut().zip(tree.leaves())).for_each(|(slice, hash)| slice.hash = Some(*hash));
         Self {
             destinations: shards.into_iter().collect(),
             slices,

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use rubicon_types::{Address, Hash, Limits, Message, QueueKey, Slice};
 
 use super::buffers::BufferedMessage;
-use crate::{Segment, hashing::StreamHasher};
+use crate::{InboundSlice, Segment, hashing::StreamHasher};
 
 /// Where a planned message is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -230,16 +230,36 @@ impl Schedule {
 
     /// Writes the input of [`Header::groups_hash`](rubicon_types::Header::groups_hash), except its end.
     pub fn hash_groups(&self, hasher: &mut StreamHasher) {
+        let mut slices = Vec::from_iter(self.segments.iter().map(|(master_height, segment)| {
+            let create_use = |inbound| SliceUse::new(*master_height, inbound);
+            Vec::from_iter(segment.slices.iter().map(create_use))
+        }));
         for group in self.groups() {
             hasher.write(&[0]);
             for slot in group {
                 hasher.write(&[1]);
-                hasher.write(&self.accounts[slot.account as usize].0);
-                self.get_steps(slot)
-                    .iter()
-                    .for_each(|step| self.hash_step(step, hasher));
+                for (segment, slice, index) in self.get_steps(slot).iter().map(locate_internal) {
+                    let slice = &mut slices[segment][slice];
+                    slice.message_count += 1;
+                    hasher.write(&slice.key_prefix);
+                    hasher.write(&index.to_le_bytes());
+                }
             }
         }
+        if slices.iter().flatten().any(SliceUse::is_partial) {
+            for (segment, slice, index) in self.steps.iter().map(locate_internal) {
+                let slice = &mut slices[segment][slice];
+                (slice.indexes).extend(slice.is_partial().then_some(index));
+            }
+        }
+        let mut slices = Vec::from_iter(
+            slices
+                .into_iter()
+                .flatten()
+                .filter(|slice| slice.message_count > 0),
+        );
+        slices.sort_unstable_by_key(|slice| slice.first_key);
+        (slices.into_iter()).for_each(|slice| hasher.write(&slice.hash_messages().0));
     }
 
     /// Completes the hash that [`hash_groups`](Self::hash_groups) started, with the block's `end_lt`.
@@ -247,27 +267,72 @@ impl Schedule {
         hasher.write(&end_lt.to_le_bytes());
         hasher.finish()
     }
+}
 
-    #[inline]
-    fn hash_step(&self, step: &Step, hasher: &mut StreamHasher) {
-        let Source::Internal {
+/// The segment, the slice and the index of the message of `step`.
+#[inline]
+fn locate_internal(step: &Step) -> (usize, usize, u32) {
+    match step.source {
+        Source::Internal {
             segment,
             slice,
             index,
-        } = step.source
-        else {
-            unreachable!("only the queue's schedule is hashed");
+        } => (segment as usize, slice as usize, index),
+        Source::External(_) => unreachable!("only the queue's schedule is hashed"),
+    }
+}
+
+/// The messages that a block runs of one inbound slice.
+struct SliceUse<'a> {
+    inbound: &'a InboundSlice,
+    first_key: QueueKey,
+    /// The tag of a message, and its key without the index.
+    key_prefix: [u8; 18],
+    message_count: usize,
+    /// Listed only if the block does not run the whole slice.
+    indexes: Vec<u32>,
+}
+
+impl<'a> SliceUse<'a> {
+    fn new(master_height: u64, inbound: &'a InboundSlice) -> Self {
+        let mut key_prefix = [4; 18];
+        key_prefix[1..9].copy_from_slice(&master_height.to_le_bytes());
+        key_prefix[9] = inbound.source_shard.0;
+        key_prefix[10..].copy_from_slice(&inbound.source_height.to_le_bytes());
+        Self {
+            inbound,
+            first_key: inbound.get_key(master_height, 0),
+            key_prefix,
+            message_count: 0,
+            indexes: Vec::new(),
+        }
+    }
+
+    #[inline]
+    fn is_partial(&self) -> bool {
+        self.message_count > 0 && self.inbound.get_length() != Some(self.message_count)
+    }
+
+    /// See [`hash_inbound_messages`](rubicon_types::hash_inbound_messages).
+    fn hash_messages(mut self) -> Hash {
+        let slice = self
+            .inbound
+            .get_slice()
+            .expect("the planner has read the slice");
+        if !self.is_partial() {
+            return slice.compute_hash();
+        }
+        self.indexes.sort_unstable();
+        let (offsets, bytes) = (slice.offsets(), slice.as_bytes());
+        let get_offset = |index: u32| {
+            offsets
+                .get(index as usize)
+                .map_or(bytes.len(), |&offset| offset as usize)
         };
-        let key = self.get_key(segment, slice, index);
-        let message = self.get_message(segment, slice, index);
-        let mut bytes = [4; 31];
-        bytes[1..9].copy_from_slice(&key.master_height.to_le_bytes());
-        bytes[9] = key.source_shard.0;
-        bytes[10..18].copy_from_slice(&key.source_height.to_le_bytes());
-        bytes[18..22].copy_from_slice(&key.index_in_slice.to_le_bytes());
-        bytes[22..30].copy_from_slice(&message.lt.to_le_bytes());
-        bytes[30] = message.payload.len() as u8;
-        hasher.write(&bytes);
-        hasher.write(message.payload);
+        let mut hasher = StreamHasher::default();
+        for run in self.indexes.chunk_by(|left, right| left + 1 == *right) {
+            hasher.write(&bytes[get_offset(run[0])..get_offset(run[run.len() - 1] + 1)]);
+        }
+        hasher.finish()
     }
 }

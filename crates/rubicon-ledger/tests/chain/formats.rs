@@ -1,5 +1,7 @@
 //! Stored formats: golden bytes, sizes, and decoders on damaged input.
 
+use std::collections::BTreeMap;
+
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_ledger::{Payments, PaymentsBlock, PaymentsState};
 use rubicon_types::{Hash, Header, Limits, TraceEvent, TracedSource, encode};
@@ -79,20 +81,25 @@ fn groups_hash_follows_from_the_trace() {
             &shard.queue,
         )
         .unwrap();
+    let (mut account, mut slices) = (None, BTreeMap::<_, BTreeMap<_, _>>::new());
     let encode_event = |event| match event {
         TraceEvent::Group => vec![0],
-        TraceEvent::Slot(account) => encode(&(1u8, account)),
+        TraceEvent::Slot(address) => {
+            account = Some(address);
+            vec![1]
+        }
         TraceEvent::Message(message) => match message.source {
             TracedSource::External { .. } => panic!("an external is in a group of the queue"),
             TracedSource::Internal {
                 key,
                 emitted_lt,
                 payload,
-            } => [
-                &encode(&(4u8, key, emitted_lt, payload.len() as u8)),
-                payload,
-            ]
-            .concat(),
+            } => {
+                let framing = encode(&(account.unwrap(), emitted_lt, payload.len() as u8));
+                let slice = slices.entry((key.master_height, key.source_shard, key.source_height));
+                (slice.or_default()).insert(key.index_in_slice, [&framing, payload].concat());
+                encode(&(4u8, key))
+            }
         },
     };
     let trace = rubicon_types::BlockTrace::decode(trace).unwrap();
@@ -104,6 +111,9 @@ fn groups_hash_follows_from_the_trace() {
         .skip_while(|event| !matches!(event, TraceEvent::Group))
         .flat_map(encode_event)
         .collect();
+    for messages in slices.into_values() {
+        bytes.extend(Hash::of(&Vec::from_iter(messages.into_values().flatten())).0);
+    }
     bytes.extend(block.header.end_lt.to_le_bytes());
     assert_eq!(block.header.groups_hash, Hash::of(&bytes));
 }
