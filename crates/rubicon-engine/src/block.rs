@@ -4,11 +4,10 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    Address, BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, ShardId,
-    Slice, merkle,
+    BounceList, Charge, Header, Message, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice, merkle,
 };
 
-use crate::{Executor, diff::CreditIndex, hashing::StreamHasher, prefetch::prefetch};
+use crate::{Executor, hashing::StreamHasher, prefetch::prefetch};
 
 /// What a block depends on, besides its parent's state and the inbound queue.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,17 +48,6 @@ impl<X> BlockInputs<X> {
     }
 }
 
-/// A message that an external emitted, and where it is in the block's diff.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Credit {
-    /// The destination's shard.
-    pub shard: ShardId,
-    /// The receiving account.
-    pub destination: Address,
-    /// The message's index in the slice for `shard`.
-    pub index_in_slice: u32,
-}
-
 /// A built or decoded block. Its `record` and `externals` suffice to decode it again.
 pub struct Block<E: Executor> {
     /// The header.
@@ -76,57 +64,23 @@ pub struct Block<E: Executor> {
     pub diff: QueueDiff,
     /// The commit record.
     pub record: Bytes,
-    pub(crate) credits: CreditIndex,
     pub(crate) external_lts: Vec<u64>,
     pub(crate) charges: Vec<Charge>,
 }
 
 impl<E: Executor> Block<E> {
-    /// The messages that the external at `index` emitted, in order. `index` must be in range.
-    pub fn get_credits(&self, index: usize) -> impl ExactSizeIterator<Item = Credit> + Clone {
-        self.credits
-            .get_locations(index)
-            .iter()
-            .map(|&(shard, index_in_slice)| {
-                let slice = self
-                    .diff
-                    .get_slice(shard)
-                    .expect("a credit's slice is not empty");
-                Credit {
-                    shard,
-                    destination: Address(*slice.get_destination(index_in_slice as usize)),
-                    index_in_slice,
-                }
-            })
-    }
-
-    /// For each message of `slice`, which must be one of this block's, the external that emitted it, if one did.
+    /// For each message of `slice`, which must be one of this block's, the last external that ran before its emission.
+    /// That is its emitter, unless an internal message emitted it.
     pub fn list_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
-        let Some(first) = slice.iter().next() else {
-            return Vec::new();
+        let find_emitter = |message: Message<'_>| {
+            let earlier_count = self.external_lts.partition_point(|&lt| lt < message.lt);
+            (self.externals[..earlier_count].last()).inspect(|&external| prefetch(external))
         };
-        let get_emitter = |&index: &u32| {
-            self.externals
-                .get(index as usize)
-                .inspect(|&external| prefetch(external))
-        };
-        let emitters = Vec::from_iter(
-            self.credits
-                .get_emitters(&first.destination)
-                .iter()
-                .map(get_emitter),
-        );
+        let emitters = Vec::from_iter(slice.iter().map(find_emitter));
         for bytes in emitters.iter().flatten().map(|external| external.as_ref()) {
             prefetch(&bytes[..bytes.len().min(96)]);
         }
         emitters
-    }
-
-    /// For each external in input order, the messages that it emitted.
-    pub fn list_credits(
-        &self,
-    ) -> impl ExactSizeIterator<Item = impl ExactSizeIterator<Item = Credit> + Clone> {
-        (0..self.externals.len()).map(|index| self.get_credits(index))
     }
 
     /// The leaf of the external at `index`, which must be in range.
@@ -158,7 +112,6 @@ impl<E: Executor> Clone for Block<E> {
             charges: self.charges.clone(),
             diff: self.diff.clone(),
             record: self.record.clone(),
-            credits: self.credits.clone(),
         }
     }
 }

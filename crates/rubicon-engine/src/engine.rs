@@ -111,7 +111,7 @@ impl<E: Executor> Engine<E> {
             header.externals_hash,
             externals_hasher.finish(),
         )?;
-        let (diff, credits) = derive_diff(
+        let diff = derive_diff(
             &self.executor,
             self.shard_count,
             &externals,
@@ -135,7 +135,6 @@ impl<E: Executor> Engine<E> {
             charges: results.charges,
             diff,
             record,
-            credits,
         };
         let outcomes_root = block.get_leaves().build_tree().root();
         check_field(

@@ -33,7 +33,7 @@ pub use application::{
     HintedExternals, OutcomeClass, RuleViolation, SenderDenial, SenderStatus, SharedBalance,
     create_revised_engine,
 };
-pub use block::{Block, BlockInputs, Credit};
+pub use block::{Block, BlockInputs};
 pub use builder::{BuildStatus, QueueInputs};
 pub use conversion::OldTip;
 pub use engine::{BlockPlan, Engine};

@@ -26,6 +26,14 @@ pub(crate) fn prefetch_ends<T>(items: &[T]) {
     prefetch_line(range.end.cast::<i8>().wrapping_sub(1));
 }
 
+/// Starts loading the two cache lines that follow the last one of `items`.
+#[inline]
+pub(crate) fn prefetch_spare_capacity<T>(items: &[T]) {
+    let end = items.as_ptr_range().end.cast::<i8>();
+    prefetch_line(end.wrapping_add(LINE_BYTES));
+    prefetch_line(end.wrapping_add(2 * LINE_BYTES));
+}
+
 /// Starts loading the two cache lines at the start of `bytes`, which hold most of a message.
 #[inline]
 pub(crate) fn prefetch_start(bytes: &[u8]) {

@@ -196,6 +196,23 @@ impl SliceBuilder {
         }
     }
 
+    /// Starts a slice of `message_count` messages in the memory of `buffer`.
+    pub fn with_buffer(mut buffer: Vec<u8>, message_count: usize) -> Self {
+        buffer.clear();
+        Self {
+            bytes: buffer,
+            offsets: Vec::with_capacity(message_count),
+        }
+    }
+
+    /// Like [`push`](Self::push), for the valid encoding at the start of `bytes`.
+    #[inline]
+    pub fn push_encoded(&mut self, bytes: &[u8]) {
+        self.offsets.push(self.bytes.len() as u32);
+        let length = Message::FRAMING_BYTES + Message::from_validated(bytes).payload.len();
+        self.bytes.extend_from_slice(&bytes[..length]);
+    }
+
     /// Appends `message`, which must follow the previous one in (destination, lt) order.
     #[inline]
     pub fn push(&mut self, message: Message<'_>) {

@@ -89,8 +89,12 @@ impl<E: Executor> Engine<E> {
             remaining_external_work: self.limits.max_external_work,
             ..BuildStatus::default()
         };
-        let mut block = OpenBlock::new(header, status, self.shard_count);
-        block.reserve(parent.external_count as usize);
+        let block = OpenBlock::new(
+            header,
+            status,
+            self.shard_count,
+            parent.external_count as usize,
+        );
         state.replace_open_block(block);
         Ok(())
     }

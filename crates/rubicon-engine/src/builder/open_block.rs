@@ -44,31 +44,33 @@ pub(crate) struct OpenBlock<E: Executor> {
 }
 
 impl<E: Executor> OpenBlock<E> {
-    pub fn new(header: Header, status: BuildStatus, shard_count: u8) -> Self {
+    /// Reserves space for about `expected_count` externals, so that later pieces move no earlier one.
+    pub fn new(
+        header: Header,
+        status: BuildStatus,
+        shard_count: u8,
+        expected_count: usize,
+    ) -> Self {
+        let capacity = expected_count + expected_count / 8;
         Self {
             header,
             status,
             position: ProcessingPosition::default(),
-            externals: Vec::new(),
+            externals: Vec::with_capacity(capacity),
             item_count: 0,
-            results: Results::default(),
+            results: Results {
+                external_lts: Vec::with_capacity(capacity),
+                charges: Vec::with_capacity(capacity),
+                ..Results::default()
+            },
             emitted: Vec::new(),
             bounces: Vec::new(),
             edge_counts: EdgeCounts::default(),
-            diff: DiffBuilder::new(shard_count),
+            diff: DiffBuilder::new(shard_count, expected_count),
             externals_hasher: StreamHasher::default(),
             groups_hasher: StreamHasher::default(),
             outcomes_hasher: ListRootHasher::default(),
         }
-    }
-
-    /// Reserves space for about `external_count` externals, so that later pieces move no earlier one.
-    pub fn reserve(&mut self, external_count: usize) {
-        let capacity = external_count + external_count / 8;
-        self.externals.reserve(capacity);
-        self.results.external_lts.reserve(capacity);
-        self.results.charges.reserve(capacity);
-        self.diff.reserve(capacity);
     }
 
     /// Runs `schedule`, whose steps index `externals`, and stores and hashes its results.
@@ -189,7 +191,7 @@ impl<E: Executor> OpenBlock<E> {
         let (mut header, mut results) = (self.header, self.results);
         (results.emitted, results.bounces) = (self.emitted.into(), BounceList::new(self.bounces));
         let workers = Workers::new(pool, self.item_count >= MIN_PARALLEL_ITEMS);
-        let ((diff, credits), update) = workers.join(
+        let (diff, update) = workers.join(
             || self.diff.finish(&results.emitted, workers),
             || accounts.finish(),
         );
@@ -215,7 +217,6 @@ impl<E: Executor> OpenBlock<E> {
             external_lts: results.external_lts,
             charges: results.charges,
             diff,
-            credits,
         }
     }
 }

@@ -175,19 +175,17 @@ impl Checker {
                     !outcome.consumes_sequence() || self.consumed_ids.insert(*payment.id()),
                     "a payment runs once"
                 );
-                let get_message = |credit: rubicon_engine::Credit| {
-                    block
-                        .diff
-                        .get_slice(credit.shard)
-                        .unwrap()
-                        .get_message(credit.index_in_slice as usize)
-                };
-                assert!(
-                    block
-                        .get_credits(input_index as usize)
-                        .map(get_message)
-                        .eq(message.emitted())
-                );
+                for emitted in message.emitted() {
+                    let slice = (block.diff.iter().map(|(_, slice)| slice))
+                        .find(|slice| !slice.find_run(&emitted.destination).is_empty())
+                        .unwrap();
+                    let index = (slice.find_run(&emitted.destination))
+                        .find(|&index| slice.get_message(index) == emitted)
+                        .unwrap();
+                    assert_eq!(block.list_emitters(slice)[index], Some(payment));
+                }
+                let credits = rubicon_ledger::list_credits(payment, message.outcome);
+                assert_eq!(message.emitted().count(), credits.count());
             }
         }
     }

@@ -76,8 +76,9 @@ fn settlement_proofs_agree_with_the_bounces_of_random_traffic() {
     let bounced_lts: BTreeSet<_> = bounces.map(|bounce| bounce.lt).collect();
     let mut proof_lengths = BTreeSet::new();
     for block in &blocks {
-        for index in (0..block.externals.len()).filter(|&index| block.get_credits(index).len() > 0)
-        {
+        for index in (0..block.externals.len()).filter(|&index| {
+            rubicon_ledger::list_credits(&block.externals[index], block.outcomes[index]).count() > 0
+        }) {
             let credits = get_credits(block, index);
             let expected = Ok(bounced_lts.range(credits.lts.clone()).copied().collect());
             let proof = prove_settlement(&blocks, &credits);
