@@ -134,7 +134,7 @@ pub(crate) struct OutcomeLeaves<'a, E: Executor> {
 }
 
 impl<E: Executor> OutcomeLeaves<'_, E> {
-    #[inline]
+    #[inline(always)]
     fn get_leaf(&self, index: usize) -> OutcomeLeaf {
         let external = &self.externals[index];
         OutcomeLeaf::new(

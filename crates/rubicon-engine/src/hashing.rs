@@ -2,7 +2,7 @@
 
 use rubicon_types::{
     Hash,
-    merkle::{Tree, hash_blocks, join_pair},
+    merkle::{Tree, hash_blocks},
 };
 
 /// Hashes many small writes. BLAKE3 uses all SIMD lanes only on aligned runs of 16 KiB or more.
@@ -55,21 +55,22 @@ impl ListRootHasher {
             let level = &mut self.levels[depth];
             level.append(&mut nodes);
             let rest = level.split_off(level.len() - level.len() % Self::BATCH_LENGTH);
-            (nodes, depth) = (hash_parents(&std::mem::replace(level, rest)), depth + 1);
+            (nodes, depth) = (hash_parents(std::mem::replace(level, rest)), depth + 1);
         }
     }
 
     pub fn finish(mut self) -> Hash {
         let mut top_level = self.levels.pop().unwrap_or_default();
-        let add_level = |nodes: Vec<Hash>, level| hash_parents(&[level, nodes].concat());
+        let add_level = |nodes: Vec<Hash>, level| hash_parents([level, nodes].concat());
         top_level.extend(self.levels.into_iter().fold(Vec::new(), add_level));
         Tree::new(top_level).root()
     }
 }
 
-fn hash_parents(nodes: &[Hash]) -> Vec<Hash> {
-    let join = |pair: &[Hash]| join_pair(&pair[0], pair.get(1).unwrap_or(&Hash::ZERO));
-    hash_blocks(&Vec::from_iter(nodes.chunks(2).map(join)))
+fn hash_parents(nodes: Vec<Hash>) -> Vec<Hash> {
+    let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| node.0));
+    nodes.resize(nodes.len().next_multiple_of(2), [0; 32]);
+    hash_blocks::<64>(nodes.as_flattened().as_chunks().0)
 }
 
 #[cfg(test)]

@@ -22,7 +22,7 @@ const OPENING_WORK: u64 = 11;
 const IMPLICIT_MAX_FEE_FACTOR: u64 = 10;
 
 /// The credits that `payment` emits if its outcome code is `outcome`, with their destinations.
-#[inline]
+#[inline(always)]
 pub fn list_credits(
     payment: &SignedPayment,
     outcome: u8,
@@ -410,9 +410,8 @@ impl Executor for Payments {
 
     #[inline(always)]
     fn emit_external(&self, payment: &SignedPayment, outcome: u8, outbox: &mut Outbox) {
-        for (destination, credit) in list_credits(payment, outcome) {
-            outbox.send(destination, &credit.encode());
-        }
+        list_credits(payment, outcome)
+            .for_each(|(destination, credit)| outbox.send(destination, &credit.encode()));
     }
 
     #[inline]

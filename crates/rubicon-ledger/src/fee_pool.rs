@@ -16,8 +16,8 @@ pub fn get_fee_pool(shard: ShardId) -> Address {
     Address(bytes)
 }
 
-/// Whether `address` is the fee pool of `shard`. The label rules out other addresses cheaply.
+/// Whether `address` is the fee pool of `shard`. One word of the label rules out other addresses cheaply.
 #[inline]
 pub(crate) fn is_fee_pool(address: &Address, shard: ShardId) -> bool {
-    address.0[4..].starts_with(LABEL) && *address == get_fee_pool(shard)
+    address.0[8..16] == LABEL[4..12] && *address == get_fee_pool(shard)
 }

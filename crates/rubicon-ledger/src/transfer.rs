@@ -36,7 +36,7 @@ impl Transfer {
     pub const ENCODED_BYTES: usize = 74;
 
     /// Encodes the transfer as a message payload.
-    #[inline]
+    #[inline(always)]
     pub fn encode(&self) -> [u8; Self::ENCODED_BYTES] {
         let mut bytes = [0; Self::ENCODED_BYTES];
         bytes[0] = self.kind as u8;

@@ -36,7 +36,7 @@ impl Bounce {
 }
 
 fn hash_bounces(bounces: &[Bounce]) -> Vec<Hash> {
-    merkle::hash_encodings(bounces.iter().map(Bounce::encode))
+    merkle::hash_encodings(bounces.iter(), |bounce, block| *block = bounce.encode())
 }
 
 /// The indexes of the sorted `bounces` that are in `range`.

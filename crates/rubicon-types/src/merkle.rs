@@ -16,13 +16,16 @@ pub fn hash_blocks<const N: usize>(blocks: &[[u8; N]]) -> Vec<Hash> {
     hashes
 }
 
-/// Like [`hash_blocks`], for blocks that are encoded on demand. It buffers only a few at a time.
+/// Like [`hash_blocks`], for `items` that `encode` writes over earlier ones, or over zeros. It buffers only a few at a time.
 #[inline]
-pub(crate) fn hash_encodings<const N: usize>(blocks: impl Iterator<Item = [u8; N]>) -> Vec<Hash> {
-    let mut hashes = Vec::with_capacity(blocks.size_hint().0);
+pub(crate) fn hash_encodings<T, const N: usize>(
+    items: impl Iterator<Item = T>,
+    encode: impl Fn(T, &mut [u8; N]),
+) -> Vec<Hash> {
+    let mut hashes = Vec::with_capacity(items.size_hint().0);
     let (mut batch, mut length) = ([[0; N]; BATCH_LENGTH], 0);
-    blocks.for_each(|block| {
-        batch[length] = block;
+    items.for_each(|item| {
+        encode(item, &mut batch[length]);
         length = (length + 1) % BATCH_LENGTH;
         if length == 0 {
             append_hashes(&batch, &mut hashes);

@@ -79,21 +79,20 @@ impl OutcomeLeaf {
         first_lt..first_lt.saturating_add(transfer_count as u64)
     }
 
-    #[inline]
-    fn encode(self) -> [u8; 128] {
-        let mut block = [0; 128];
+    /// Leaves the padding of `block` as it is.
+    #[inline(always)]
+    fn encode(self, block: &mut [u8; 128]) {
         block[..32].copy_from_slice(&self.id.0);
         block[32..64].copy_from_slice(&self.sender.0);
         let integers = [self.first_sequence, self.next_sequence, self.fee, self.lt];
         block[64..96].copy_from_slice(integers.map(u64::to_le_bytes).as_flattened());
         block[96] = self.outcome;
-        block
     }
 }
 
 /// The hashes of `leaves`.
 pub fn hash_outcome_leaves(leaves: impl Iterator<Item = OutcomeLeaf>) -> Vec<Hash> {
-    merkle::hash_encodings(leaves.map(OutcomeLeaf::encode))
+    merkle::hash_encodings(leaves, OutcomeLeaf::encode)
 }
 
 /// Builds the tree of [`Header::outcomes_root`] from `leaves`, in input order.
