@@ -346,8 +346,12 @@ impl AddressBook {
         if self.tables.read().count_addresses() > account_count {
             let mut tables = self.tables.write();
             truncate(&mut tables, account_count);
-            tables.address_tree.revert(undo.address_tree, account_count);
-            tables.index_tree.revert(undo.index_tree, account_count);
+            tables
+                .address_tree
+                .revert(vec![undo.address_tree], account_count);
+            tables
+                .index_tree
+                .revert(vec![undo.index_tree], account_count);
         }
     }
 

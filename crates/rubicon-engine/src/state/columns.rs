@@ -23,6 +23,7 @@ use super::{
 use crate::{
     AccountState, BlockError,
     prefetch::{BATCH_LENGTH, pair_batches},
+    sort::sort_by_upper_half,
 };
 
 #[derive(Debug)]
@@ -31,6 +32,16 @@ pub(super) struct Columns {
     pub extensions: ExtensionTable,
     pub account_tree: ColumnTree,
     pub book: Arc<AddressBook>,
+}
+
+/// The [early levels](ColumnTree::count_early_levels) of the accounts' tree, as the pieces of a block have changed them.
+#[derive(Clone, Debug, Default)]
+pub(super) struct EarlyHashes {
+    pub level_count: usize,
+    /// One per piece, oldest first.
+    pub undo_logs: Vec<TreeUndo>,
+    /// The changed nodes of the highest early level.
+    pub top_indexes: Vec<u32>,
 }
 
 impl Columns {
@@ -133,16 +144,23 @@ impl Columns {
 
     /// Hashes a block whose values are stored, and whose new addresses are in the book. It had
     /// `account_count` accounts before it, of which `previous` lists those that it updated, by ascending index.
+    /// `early_hashes` is what its pieces have hashed.
     pub fn hash_block<A>(
         &mut self,
         account_count: usize,
         previous: Vec<(u32, A)>,
         changed_buckets: Vec<u32>,
+        mut early_hashes: EarlyHashes,
     ) -> BlockUndo<A> {
+        early_hashes.undo_logs.push(match early_hashes.level_count {
+            0 => self.hash_accounts(previous.iter().map(|&(index, _)| index), account_count),
+            level_count => {
+                (self.account_tree).update_upper_levels(early_hashes.top_indexes, level_count)
+            }
+        });
         BlockUndo {
             account_count,
-            account_tree: self
-                .hash_accounts(previous.iter().map(|&(index, _)| index), account_count),
+            account_tree: early_hashes.undo_logs,
             accounts: AccountLog::new(previous),
             addresses: match self.plain.len() > account_count {
                 true => AddressUndo {
@@ -160,6 +178,38 @@ impl Columns {
         updated_indexes: impl Iterator<Item = u32>,
         first_new_index: usize,
     ) -> TreeUndo {
+        let (leaf_indexes, leaves) = self.hash_leaves(updated_indexes, first_new_index);
+        (self.account_tree).update(self.plain.len(), leaf_indexes, &leaves)
+    }
+
+    /// Hashes the early levels above the accounts that a piece has updated, or created from `first_new_index` on.
+    pub fn hash_piece(
+        &mut self,
+        updated_indexes: impl Iterator<Item = u32>,
+        first_new_index: usize,
+        early_hashes: &mut EarlyHashes,
+    ) {
+        let mut items = Vec::from_iter(updated_indexes.map(|index| u64::from(index) << 32));
+        sort_by_upper_half(&mut items, self.plain.len());
+        let updated_indexes = items.into_iter().map(|item| (item >> 32) as u32);
+        let (mut indexes, leaves) = self.hash_leaves(updated_indexes, first_new_index);
+        let (account_count, level_count) = (self.plain.len(), early_hashes.level_count);
+        let undo = (self.account_tree).update_lower_levels(
+            account_count,
+            &mut indexes,
+            &leaves,
+            level_count,
+        );
+        early_hashes.undo_logs.push(undo);
+        early_hashes.top_indexes.extend(indexes);
+    }
+
+    /// The indexes and values of the leaves that [`hash_accounts`](Self::hash_accounts) changes.
+    fn hash_leaves(
+        &self,
+        updated_indexes: impl Iterator<Item = u32>,
+        first_new_index: usize,
+    ) -> (Vec<u32>, Vec<Hash>) {
         let indexes = updated_indexes.chain(first_new_index as u32..self.plain.len() as u32);
         let mut leaf_indexes =
             Vec::from_iter(indexes.map(|index| index / LEAF_ACCOUNT_COUNT as u32));
@@ -184,7 +234,7 @@ impl Columns {
                 });
             }
         }
-        (self.account_tree).update(self.plain.len(), leaf_indexes, &leaves)
+        (leaf_indexes, leaves)
     }
 
     /// Reverts the newest block.

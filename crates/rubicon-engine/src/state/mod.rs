@@ -299,6 +299,7 @@ impl<E: Executor> ShardState<E> {
     pub(crate) fn replace_open_block(&mut self, block: OpenBlock<E>) {
         self.abort_block();
         self.open_block = Some(Box::new(block));
+        self.open_changes.early_hashes.level_count = self.columns.account_tree.count_early_levels();
     }
 
     pub(crate) fn require_open_block(&self) -> Result<&OpenBlock<E>, BuildError> {
@@ -369,7 +370,8 @@ impl<E: Executor> ShardState<E> {
         self.abort_block();
         let parent_count = self.columns.plain.len();
         let (previous, changed_buckets) = self.store_changes(&header, changes)?;
-        let undo = (self.columns).hash_block(parent_count, previous, changed_buckets);
+        let undo =
+            (self.columns).hash_block(parent_count, previous, changed_buckets, Default::default());
         let state_root = self.columns.compute_state_root();
         if let Err(error) = check_field("state_root", header.height, header.state_root, state_root)
         {

@@ -1,4 +1,4 @@
-//! The accounts of an open block. Each piece changes them in place; they are sorted, indexed and hashed once, at the end.
+//! The accounts of an open block. Each piece changes them in place; they are sorted and indexed once, at the end.
 
 use foldhash::HashMap;
 use rubicon_types::{Address, Hash};
@@ -6,7 +6,7 @@ use rubicon_types::{Address, Hash};
 use super::{
     address_book::LOOKUP_BATCH_LENGTH,
     changes::encode_changes,
-    columns::Columns,
+    columns::{Columns, EarlyHashes},
     index::NO_INDEX,
     undo::{AccountLog, BlockUndo},
 };
@@ -20,6 +20,7 @@ pub(super) struct OpenChanges<A> {
     /// The addresses of the new accounts, which are not in the book yet.
     created: Vec<Address>,
     created_indexes: HashMap<Address, u32>,
+    pub early_hashes: EarlyHashes,
     /// See [`OpenAccounts::finish`].
     pub undo: Option<BlockUndo<A>>,
 }
@@ -30,6 +31,7 @@ impl<A: AccountState> OpenChanges<A> {
             columns.swap_accounts(&mut log.entries);
         }
         columns.truncate_accounts(columns.plain.len() - self.created.len());
+        (columns.account_tree).revert(self.early_hashes.undo_logs, columns.plain.len());
     }
 }
 
@@ -81,8 +83,9 @@ impl<A: AccountState> OpenAccounts<'_, A> {
         mut loaded: LoadedAccounts<A>,
         created: &[u32],
     ) {
+        let first_new_index = self.columns.plain.len();
         let mut new_accounts = Vec::with_capacity(created.len());
-        for (index, &position) in (self.columns.plain.len() as u32..).zip(created) {
+        for (index, &position) in (first_new_index as u32..).zip(created) {
             let address = addresses[position as usize];
             self.changes.created.push(address);
             self.changes.created_indexes.insert(address, index);
@@ -98,13 +101,20 @@ impl<A: AccountState> OpenAccounts<'_, A> {
         let accounts = loaded.indexes.into_iter().zip(loaded.accounts);
         entries.extend(accounts.filter_map(|(index, account)| Some((index, account?))));
         self.columns.swap_accounts(&mut entries);
+        if self.changes.early_hashes.level_count > 0 {
+            let indexes = entries.iter().map(|&(index, _)| index);
+            (self.columns).hash_piece(indexes, first_new_index, &mut self.changes.early_hashes);
+        }
         self.changes.logs.push(AccountLog::new(entries));
     }
 
     /// Indexes and hashes the block, encodes its changes, and leaves only its undo log in the open changes.
     pub fn finish(self) -> StateUpdate {
         let OpenChanges {
-            logs, mut created, ..
+            logs,
+            mut created,
+            early_hashes,
+            ..
         } = std::mem::take(self.changes);
         let parent_count = self.columns.plain.len() - created.len();
         let mut previous = merge_logs(logs, parent_count);
@@ -122,10 +132,11 @@ impl<A: AccountState> OpenAccounts<'_, A> {
             created.clear();
         }
         let changes = encode_changes(self.columns, &mut previous, &created);
-        self.changes.undo = Some(
-            self.columns
-                .hash_block(parent_count, previous, changed_buckets),
-        );
+        self.changes.undo =
+            Some(
+                self.columns
+                    .hash_block(parent_count, previous, changed_buckets, early_hashes),
+            );
         StateUpdate {
             state_root: self.columns.compute_state_root(),
             account_count: self.columns.plain.len() as u64,

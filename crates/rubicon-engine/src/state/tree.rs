@@ -60,6 +60,13 @@ impl ColumnTree {
         tree
     }
 
+    /// The lowest levels that each piece of a block hashes at once. They are so large that
+    /// later pieces rarely touch the same nodes, and the block's end then has less to do.
+    pub fn count_early_levels(&self) -> usize {
+        const MIN_NODE_COUNT: usize = 50_000;
+        (self.levels).partition_point(|nodes| nodes.len() >= MIN_NODE_COUNT)
+    }
+
     /// Sets the bottom nodes at the ascending `indexes` to `nodes`, and rehashes their paths. They
     /// must include every node that growth to `account_count` adds.
     pub fn update(
@@ -68,34 +75,60 @@ impl ColumnTree {
         mut indexes: Vec<u32>,
         nodes: &[Hash],
     ) -> TreeUndo {
+        self.update_lower_levels(account_count, &mut indexes, nodes, usize::MAX)
+    }
+
+    /// Like [`update`](Self::update), for the first `level_count` levels. Leaves the nodes that it changed in the last of them in `indexes`.
+    pub fn update_lower_levels(
+        &mut self,
+        account_count: usize,
+        indexes: &mut Vec<u32>,
+        nodes: &[Hash],
+        level_count: usize,
+    ) -> TreeUndo {
         if indexes.is_empty() {
             return TreeUndo::default();
         }
         self.resize(account_count);
         let (bottom, mut nodes) = (&mut self.levels[0], nodes.iter());
         let mut overwritten = Vec::with_capacity(indexes.len());
-        for (batch, upcoming) in pair_batches(&indexes) {
+        for (batch, upcoming) in pair_batches(indexes) {
             (upcoming.iter())
                 .for_each(|&index| prefetch(bottom.get_children(index as usize / ARITY)));
             let replace_node = |(&index, &node)| (index, bottom.replace_node(index as usize, node));
             overwritten.extend(batch.iter().zip(&mut nodes).map(replace_node));
         }
         let mut undo = TreeUndo(vec![overwritten]);
-        for level in 1..self.levels.len() {
-            indexes.iter_mut().for_each(|index| *index /= ARITY as u32);
-            indexes.dedup();
-            let mut overwritten = Vec::with_capacity(indexes.len());
-            self.rehash_parents(level, &indexes, |index, old| overwritten.push((index, old)));
-            undo.0.push(overwritten);
-        }
+        self.rehash_levels(indexes, level_count, &mut undo);
         undo
     }
 
-    /// Reverts the last update, before which there were `account_count` accounts.
-    pub fn revert(&mut self, undo: TreeUndo, account_count: usize) {
-        for (nodes, overwritten) in self.levels.iter_mut().zip(undo.0) {
-            for (index, node) in overwritten {
-                nodes.replace_node(index as usize, node);
+    /// Completes the updates of the first `level_count` levels, which left `indexes`.
+    pub fn update_upper_levels(&mut self, mut indexes: Vec<u32>, level_count: usize) -> TreeUndo {
+        indexes.sort();
+        let mut undo = TreeUndo(vec![Vec::new(); level_count]);
+        self.rehash_levels(&mut indexes, usize::MAX, &mut undo);
+        undo
+    }
+
+    /// Rehashes the ancestors of `indexes`, from the first level that `undo` lacks to below `end_level`.
+    fn rehash_levels(&mut self, indexes: &mut Vec<u32>, end_level: usize, undo: &mut TreeUndo) {
+        for level in undo.0.len()..end_level.min(self.levels.len()) {
+            indexes.iter_mut().for_each(|index| *index /= ARITY as u32);
+            indexes.dedup();
+            let mut overwritten = Vec::with_capacity(indexes.len());
+            self.rehash_parents(level, indexes, |index, old| overwritten.push((index, old)));
+            undo.0.push(overwritten);
+        }
+    }
+
+    /// Reverts the last updates, which returned `undo_logs` in this order. Before them there were `account_count` accounts.
+    pub fn revert(&mut self, undo_logs: Vec<TreeUndo>, account_count: usize) {
+        for undo in undo_logs.into_iter().rev() {
+            for (nodes, overwritten) in self.levels.iter_mut().zip(undo.0) {
+                for (index, node) in overwritten {
+                    nodes.replace_node(index as usize, node);
+                }
             }
         }
         self.resize(account_count);

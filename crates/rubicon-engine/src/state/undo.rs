@@ -49,6 +49,7 @@ pub(super) struct BlockUndo<A> {
     /// The accounts before the block.
     pub account_count: usize,
     pub accounts: AccountLog<A>,
-    pub account_tree: TreeUndo,
+    /// Oldest first.
+    pub account_tree: Vec<TreeUndo>,
     pub addresses: AddressUndo,
 }

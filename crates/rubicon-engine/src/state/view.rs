@@ -42,11 +42,13 @@ impl<'a, E: Executor> StateView<'a, E> {
             Column::Addresses => &tables.address_tree,
             Column::Index => &tables.index_tree,
         };
-        let undo_logs = self.list_later_blocks().map(|undo| match column {
+        let undo_logs = self.list_later_blocks().flat_map(|undo| match column {
             Column::Accounts => &undo.account_tree,
-            Column::Addresses => &undo.addresses.address_tree,
-            Column::Index => &undo.addresses.index_tree,
+            Column::Addresses => std::slice::from_ref(&undo.addresses.address_tree),
+            Column::Index => std::slice::from_ref(&undo.addresses.index_tree),
         });
+        let open_logs = self.state.open_changes.early_hashes.undo_logs.iter();
+        let undo_logs = undo_logs.chain(open_logs.filter(|_| column == Column::Accounts));
         tree.view_before(self.account_count, undo_logs)
     }
 

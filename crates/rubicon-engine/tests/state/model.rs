@@ -121,6 +121,46 @@ fn state_and_held_snapshots_follow_random_builds_reverts_and_finalizations() {
 }
 
 #[test]
+fn large_shard_hashes_in_pieces_without_changing_its_roots_or_final_proofs() {
+    let (random, engine) = (&mut StdRng::seed_from_u64(1), create_engine());
+    let mut accounts = draw_accounts(random, 1000);
+    let create_account = |_| (rubicon_types::Address(random.random()), Account::default());
+    let more_accounts = (0..3_300_000).map(create_account);
+    let mut state =
+        State::from_genesis_accounts(ShardId(0), accounts.iter().cloned().chain(more_accounts));
+    let mut follower = state.clone();
+    for chain_time_ms in 1..=12 {
+        engine.start_block(&mut state, chain_time_ms).unwrap();
+        for _ in 0..3 {
+            let externals = draw_externals(random, &mut accounts, 300);
+            engine.add_externals(&mut state, &externals, None).unwrap();
+            for (address, _) in accounts.sample(random, 20) {
+                assert_eq!(
+                    state.prove_final_account(address),
+                    follower.prove_final_account(address)
+                );
+            }
+        }
+        if chain_time_ms % 3 != 0 {
+            let inputs = QueueInputs {
+                master_ref: 0,
+                work_budget: u64::MAX,
+            };
+            (engine.add_queue(&mut state, inputs, &InboundQueue::new(), None)).unwrap();
+            let block = engine.finish_block(&mut state, None).unwrap();
+            engine.apply_record(&mut follower, &block.record).unwrap();
+        }
+        for state in [&mut state, &mut follower] {
+            match chain_time_ms % 4 {
+                0 => state.revert_tip(),
+                1 => {}
+                _ => state.finalize_oldest(),
+            }
+        }
+    }
+}
+
+#[test]
 fn proof_cannot_hide_or_add_extensions() {
     let random = &mut StdRng::seed_from_u64(1);
     let accounts = [1, 2].map(|value| (draw_address(random), Account::new(value)));
