@@ -60,6 +60,7 @@ struct PageLeaves([Leaf; PAGE_LEAF_COUNT]);
 struct Page {
     /// Points into `_owner`, which spares each access a cache miss.
     leaves: NonNull<PageLeaves>,
+    #[expect(clippy::redundant_allocation, reason = "it keeps the counts apart")]
     _owner: Arc<Box<PageLeaves>>,
 }
 

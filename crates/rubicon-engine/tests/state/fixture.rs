@@ -124,14 +124,20 @@ fn mix_word(state: u64, word: &[u8; 8]) -> u64 {
     product ^ (product >> 32)
 }
 
-/// A random address. One in ten has one of three keys, as an attacker would choose them.
-pub fn draw_address(random: &mut StdRng) -> Address {
+/// A random address whose key depends only on `group`, as an attacker would choose it.
+pub fn draw_colliding_address(random: &mut StdRng, group: u64) -> Address {
     let mut address = Address(random.random());
-    if random.random_ratio(1, 10) {
-        let state = (address.0[..24].as_chunks().0.iter()).fold(MULTIPLIER, mix_word);
-        address.0[24..].copy_from_slice(&(state ^ random.random_range(0..3)).to_le_bytes());
-    }
+    let state = (address.0[..24].as_chunks().0.iter()).fold(MULTIPLIER, mix_word);
+    address.0[24..].copy_from_slice(&(state ^ group).to_le_bytes());
     address
+}
+
+/// A random address. One in ten has one of three keys.
+pub fn draw_address(random: &mut StdRng) -> Address {
+    match random.random_range(0..30) {
+        group @ 0..3 => draw_colliding_address(random, group),
+        _ => Address(random.random()),
+    }
 }
 
 pub fn draw_accounts(random: &mut StdRng, account_count: usize) -> AccountList {

@@ -3,4 +3,5 @@
 mod checkpoints;
 mod damage;
 mod fixture;
+mod known_issues;
 mod model;
