@@ -97,7 +97,7 @@ pub struct Admission<'a> {
 
 impl Admission<'_> {
     /// Records that `byte_count` of the download have arrived.
-    pub fn record_progress(&self, byte_count: u64) {
+    pub(crate) fn record_progress(&self, byte_count: u64) {
         let mut remaining_bytes = self.remaining_bytes.lock();
         let byte_count = byte_count.min(*remaining_bytes);
         *remaining_bytes -= byte_count;

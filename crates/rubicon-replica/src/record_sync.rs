@@ -41,14 +41,16 @@ pub(crate) async fn sync_by_records(
     if !shard.status.borrow().has_state || state_bytes < MIN_STATE_BYTES || byte_count > max_bytes {
         return None;
     }
-    let admission = shard.process.peers.admit_download(byte_count).await;
+    // It bounds the memory of all shards until their records are applied. The last block may be atypically small.
+    let _admission = (shard.process.peers)
+        .admit_download(byte_count.max(max_bytes / 4))
+        .await;
     let ((header, master_height), first_height) = (read_entry(), shard.final_height() + 1);
     let (mut next, mut records, mut remaining_bytes) =
         ((header.height, header.hash()), Vec::new(), max_bytes);
     while next.0 >= first_height {
         let (received, oldest) = fetch_records(shard, first_height..=next.0, next.1).await?;
         let byte_count = received.iter().map(|record| record.len() as u64).sum();
-        admission.record_progress(byte_count);
         remaining_bytes = remaining_bytes.checked_sub(byte_count)?;
         records.extend(received);
         next = (oldest.height - 1, oldest.parent_hash);
