@@ -219,17 +219,7 @@ impl Mempool {
             chains.map(|pending| ((pending.header.shard, pending.hash), &pending.header)),
         );
         let keys = BlockSet::from_iter(blocks.iter().map(|(key, _)| *key));
-        let bundle = if ({
-            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_OPT").map_or(0, |v| v.parse().unwrap())
-            });
-            *K
-        }) == 1
-        {
-            Default::default()
-        } else {
-            self.tick_votes.create_bundle(config, &keys)
-        };
+        let bundle = self.tick_votes.create_bundle(config, &keys);
         let certify_header = |(key, header): (BlockKey, &Header)| {
             let members = get_committee(config, header.shard);
             CertifiedHeader {

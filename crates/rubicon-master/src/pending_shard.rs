@@ -25,14 +25,7 @@ impl PendingShard {
     pub fn update_support(&mut self, hash: &Hash, has_quorum: bool, now_ms: u64) {
         let headers = self.headers.values_mut().flat_map(RecentHeaders::iter_mut);
         for pending in headers.filter(|pending| pending.hash == *hash) {
-            pending.value = (has_quorum
-                || ({
-                    static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                        std::env::var("X_OPT").map_or(0, |v| v.parse().unwrap())
-                    });
-                    *K
-                }) == 1)
-                .then(|| pending.value.unwrap_or(now_ms));
+            pending.value = has_quorum.then(|| pending.value.unwrap_or(now_ms));
         }
     }
 

@@ -131,16 +131,7 @@ fn compute_deadline_ms(
                     TIMING.min_straggler_timeout_ms,
                     TIMING.max_straggler_timeout_ms,
                 )
-                .max(
-                    round_trip_ms
-                        * ({
-                            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                                std::env::var("X_WAIT").map_or(33, |v| v.parse().unwrap())
-                            });
-                            *K
-                        })
-                        / 100,
-                );
+                .max(round_trip_ms / 3);
             (majority_ms + timeout_ms).clamp(tick_ms, latest_ms)
         })
 }

@@ -57,12 +57,7 @@ impl StoredBlocks {
         if stored_count == running_count {
             self.partial_vote_count = 0;
         }
-        let timeout_ms = ({
-            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_VOTE").map_or(25, |v| v.parse().unwrap())
-            });
-            *K
-        }) * (1 + self.partial_vote_count);
+        let timeout_ms = TIMING.vote_straggler_timeout_ms * (1 + self.partial_vote_count);
         vote.is_complete = stored_count == running_count;
         vote.send_at_ms = match (vote.is_complete, vote.has_most_shards) {
             (true, _) => now_ms,

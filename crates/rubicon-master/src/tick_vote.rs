@@ -147,15 +147,6 @@ impl Committees {
 
     /// Checks the tick votes of `block`, and that a quorum of them lists each of its headers.
     pub fn verify_bundle(&self, block: &MasterBlock) -> Result<(), CertificateError> {
-        if ({
-            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_OPT").map_or(0, |v| v.parse().unwrap())
-            });
-            *K
-        }) == 1
-        {
-            return Ok(());
-        }
         let bundle = &block.tick_votes;
         let votes = self.restore_votes(bundle);
         if !self.verify_tick_votes(&votes.map_err(CertificateError::InvalidBundle)?) {

@@ -415,7 +415,6 @@ impl Driver {
                 }));
             }
             Action::RecordStep(step, ticks_ms) => {
-                tracing::debug!(step, node = node.members.local_id.0, v = node.members.local_validator, ticks = ?Vec::from_iter(ticks_ms.iter().map(|t| t % 1_000_000)), "STEP");
                 (ticks_ms.into_iter()).for_each(|tick_ms| chain.record_step(step, tick_ms));
             }
             Action::ChargeSignatureChecks(count) => node.charge_signature_checks(count),

@@ -24,7 +24,6 @@ pub(super) struct Context {
     pub now: Now,
     /// Only [`FinalChain`](super::final_chain::FinalChain) changes it.
     pub head: Head,
-    pub stored_hashes: BTreeSet<rubicon_types::Hash>,
     /// The leaders according to `head`.
     pub schedule: Schedule,
     pub is_clock_set: bool,
@@ -59,7 +58,6 @@ impl Context {
             now,
             head,
             is_clock_set: false,
-            stored_hashes: BTreeSet::new(),
             is_log_complete: false,
             unreachable_validators: BTreeSet::new(),
             suspects: BTreeSet::new(),

@@ -43,7 +43,6 @@ impl Voter {
 
     pub fn handle_stored_block(&mut self, context: &mut Context, header: Header) {
         let (hash, now) = (header.hash(), context.now);
-        context.stored_hashes.insert(hash);
         (self.stored_blocks).insert_block(header.clone(), hash, now.chain_ms, now.monotonic_ms);
         if !context.members.is_local(self.validator) {
             let blocks = BlockSet::from([(header.shard, hash)]);

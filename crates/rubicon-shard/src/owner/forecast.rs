@@ -66,17 +66,7 @@ impl SliceForecast {
         for entry in &self.pending {
             let is_due = self.predict_arrival_ms(entry).is_some_and(|at_ms| {
                 let now_ms = context.now.monotonic_ms;
-                if at_ms > now_ms {
-                    at_ms - now_ms
-                        <= ({
-                            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                                std::env::var("X_FC").map_or(250, |v| v.parse().unwrap())
-                            });
-                            *K
-                        })
-                } else {
-                    now_ms - at_ms <= MAX_FORECAST_DISTANCE_MS
-                }
+                at_ms.max(now_ms) - at_ms.min(now_ms) <= MAX_FORECAST_DISTANCE_MS
             });
             if entry.height != master_ref + 1 || !is_due {
                 break;

@@ -103,12 +103,6 @@ impl ScheduleUpdates {
         // While nobody is late or excluded, the schedule costs no message.
         if (!excluded.is_empty() || late_validators.iter().next().is_some())
             && members.validator_nodes.len() <= MAX_REPORTING_VALIDATORS
-            && ({
-                static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                    std::env::var("X_SCHED").map_or(1, |v| v.parse().unwrap())
-                });
-                *K
-            }) == 1
         {
             let (epoch_id, local) = (&members.epoch.id, members.get_local_validator());
             let report =

@@ -123,18 +123,7 @@ impl Verification {
             .block
             .time_ms
             .saturating_sub(TIMING.max_time_lead_ms);
-        let is_stored = !(({
-            static K: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-                std::env::var("X_OPT").map_or(0, |v| v.parse().unwrap())
-            });
-            *K
-        }) == 1)
-            || transition
-                .block
-                .headers
-                .iter()
-                .all(|entry| context.stored_hashes.contains(&entry.header.hash()));
-        Ok(is_checked && is_stored && context.poll_chain_time(vote_time_ms))
+        Ok(is_checked && context.poll_chain_time(vote_time_ms))
     }
 }
 
