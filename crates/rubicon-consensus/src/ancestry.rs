@@ -3,18 +3,17 @@
 //! A process that returns after a long absence compares its head with the validators' block at the
 //! same height. The summaries are in files outside the log, so pruning never copies them.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use rubicon_master::{BlockSummary, Finality, FinalityProof, ProvenBlock};
+use rubicon_master::{BlockSummary, Finality, FinalityProof, ProvenBlock, TIMING};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
 use rubicon_types::{decode, encode};
 
 use crate::{
-    chain::Chain, committed::CommittedChain, message::ProviderRequest, node::MIN_RESPONSE_TIMEOUT,
-    record::MASTER_SHARD,
+    chain::Chain, committed::CommittedChain, message::ProviderRequest, record::MASTER_SHARD,
 };
 
 const FORMAT_VERSION: u8 = 1;
@@ -142,7 +141,12 @@ pub(crate) async fn fetch_ancestor(
             min_head_height,
         };
         let block: ProvenBlock = node
-            .request::<Option<_>>(validator, Channel::Provider, request, MIN_RESPONSE_TIMEOUT)
+            .request::<Option<_>>(
+                validator,
+                Channel::Provider,
+                request,
+                Duration::from_millis(TIMING.min_response_timeout_ms),
+            )
             .await??;
         let verifier = node.members.finality.clone();
         let verify =

@@ -6,7 +6,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use rubicon_master::{FinalityVerifier, ProvenBlock, StateProof};
+use rubicon_master::{FinalityVerifier, ProvenBlock, StateProof, TIMING};
 use rubicon_network::{Channel, Requests, UNLISTED_NODE};
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, Pruner, RecordKey, Store};
@@ -20,7 +20,6 @@ use crate::{
     chain::Chain,
     committed::CommittedChain,
     message::{EpochPosition, EpochRequest},
-    node::FETCH_TIMEOUT,
     record::{RecordKind, encode_record, read_record},
     refresh::has_recent_head,
 };
@@ -368,7 +367,11 @@ async fn request_peer<T: borsh::BorshDeserialize + Default>(
     peer: NodeId,
     request: EpochRequest,
 ) -> T {
-    let response =
-        (chain.network).request(peer, Channel::Epoch, encode(&request).into(), FETCH_TIMEOUT);
+    let response = (chain.network).request(
+        peer,
+        Channel::Epoch,
+        encode(&request).into(),
+        Duration::from_millis(TIMING.block_response_timeout_ms),
+    );
     decode(&response.await.unwrap_or_default()).unwrap_or_default()
 }

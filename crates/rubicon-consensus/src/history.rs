@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use rubicon_master::FinalMasterBlock;
+use rubicon_master::{FinalMasterBlock, TIMING};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::{Location, RecordKey, Store};
@@ -12,7 +12,6 @@ use crate::{
     chain::Chain,
     machine::verify_block,
     message::ProviderRequest,
-    node::FETCH_TIMEOUT,
     record::{RecordKind, read_record},
 };
 
@@ -103,7 +102,12 @@ async fn request_block(
     let node = &chain.node;
     let (peer, request) = (node.select_peer(), ProviderRequest::Block { height });
     let block: Option<Arc<FinalMasterBlock>> = node
-        .request(peer, Channel::Provider, request, FETCH_TIMEOUT)
+        .request(
+            peer,
+            Channel::Provider,
+            request,
+            Duration::from_millis(TIMING.block_response_timeout_ms),
+        )
         .await?;
     let block = block.filter(|block| block.block.height == height)?;
     import_block(chain, block, priority).await

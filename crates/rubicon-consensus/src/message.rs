@@ -11,9 +11,6 @@ use rubicon_types::{Hash, Header, Signature, decode};
 
 use crate::waiting::WaitReason;
 
-/// How long a subscription to a provider lasts without a renewal.
-pub(crate) const SUBSCRIPTION_DURATION_MS: u64 = 3_000;
-
 /// A vote. Its signer is the authenticated origin of the message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Vote {

@@ -17,10 +17,6 @@ use crate::{
 
 /// What the simulation charges for one Ed25519 signature in a batch.
 const SIGNATURE_COST_US: u64 = 22;
-/// How long a response with blocks is still used, although another peer may be asked earlier.
-pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
-/// The shortest timeout after which a response may be discarded: twice the longest supported round trip.
-pub(crate) const MIN_RESPONSE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) struct Node {
     /// Its tasks end with the epoch.

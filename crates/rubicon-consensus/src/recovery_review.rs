@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_master::FinalityVerifier;
+use rubicon_master::{FinalityVerifier, TIMING};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{
@@ -17,8 +17,6 @@ use tokio::sync::Mutex;
 
 use crate::message::{EpochPosition, EpochRequest};
 
-/// Allows for the connection, its handshake and the request at the longest supported round trip.
-const POSITION_TIMEOUT: Duration = Duration::from_millis(2_500);
 /// How long a tally is reused. It bounds the requests that a peer with a drill's start can cause.
 const TALLY_LIFETIME_MS: u64 = 500;
 const LOG_INTERVAL_MS: u64 = 60_000;
@@ -194,7 +192,12 @@ impl RecoveryReviewer {
                 });
             }
             let payload = request.clone().into();
-            let response = (self.network).request(node, Channel::Epoch, payload, POSITION_TIMEOUT);
+            let response = (self.network).request(
+                node,
+                Channel::Epoch,
+                payload,
+                Duration::from_millis(TIMING.dial_timeout_ms),
+            );
             decode(&response.await.ok()?).ok()
         };
         let mut positions = FuturesUnordered::new();

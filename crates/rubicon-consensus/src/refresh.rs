@@ -10,10 +10,11 @@ use std::{
 };
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
+use rubicon_master::TIMING;
 use rubicon_types::{TICK_MS, compute_quorum};
 use tokio::sync::Mutex;
 
-use crate::{chain::Chain, committed::CommittedChain, node::MIN_RESPONSE_TIMEOUT};
+use crate::{chain::Chain, committed::CommittedChain};
 
 /// How long to wait for one validator before asking all. Its later response still counts.
 const SINGLE_TIMEOUT: Duration = Duration::from_millis(250);
@@ -60,7 +61,10 @@ async fn confirm_head(chain: &Arc<Chain>) -> bool {
 async fn confirm_with_one(chain: &Arc<Chain>) -> bool {
     chain
         .node
-        .request_update(chain.node.select_peer(), MIN_RESPONSE_TIMEOUT)
+        .request_update(
+            chain.node.select_peer(),
+            Duration::from_millis(TIMING.min_response_timeout_ms),
+        )
         .await
         && has_recent_head(chain)
 }
@@ -74,7 +78,12 @@ async fn confirm_with_all(chain: &Arc<Chain>) -> bool {
     let validator_count = chain.node.members.validator_nodes.len();
     let required_count = validator_count - compute_quorum(validator_count) + 1;
     let requests: FuturesUnordered<_> = (0..validator_count as u16)
-        .map(|validator| chain.node.request_update(validator, MIN_RESPONSE_TIMEOUT))
+        .map(|validator| {
+            chain.node.request_update(
+                validator,
+                Duration::from_millis(TIMING.min_response_timeout_ms),
+            )
+        })
         .collect();
     let confirmations = requests.filter(|is_current| ready(*is_current));
     confirmations.take(required_count).count().await == required_count

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rubicon_master::FinalMasterBlock;
+use rubicon_master::{FinalMasterBlock, TIMING};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
 use rubicon_types::{MonotonicMs, NodeId, encode};
-
-use crate::message::SUBSCRIPTION_DURATION_MS;
 
 /// When each subscription ends. The topology bounds the size.
 #[derive(Default)]
@@ -17,7 +15,7 @@ pub(crate) struct Subscribers(Mutex<BTreeMap<NodeId, MonotonicMs>>);
 
 impl Subscribers {
     pub fn renew_subscription(&self, runtime: &Runtime, subscriber: NodeId) {
-        let expiry_ms = runtime.monotonic_ms() + SUBSCRIPTION_DURATION_MS;
+        let expiry_ms = runtime.monotonic_ms() + TIMING.subscription_duration_ms;
         self.0.lock().insert(subscriber, expiry_ms);
     }
 

@@ -33,6 +33,7 @@ mod proposal_time;
 mod readiness;
 mod recent_headers;
 mod redraw;
+mod round_trip;
 mod state;
 mod state_proof;
 mod statement_pool;
@@ -69,6 +70,7 @@ pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER
 pub use readiness::{OwnerFault, Readiness};
 pub use recent_headers::{RecentHeader, RecentHeaders};
 pub use redraw::{SeedShare, create_seed_share, extend_committee, redraw_committees};
+pub use round_trip::RoundTripEstimator;
 pub use rubicon_types::compute_quorum;
 pub use state::{MAX_HEADERS_PER_SHARD, MasterState, ShardEntry, TransitionError};
 pub use state_proof::StateProof;

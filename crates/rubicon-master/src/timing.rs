@@ -1,4 +1,4 @@
-//! The timeouts of master consensus, and the relations that must hold among them.
+//! The timeouts of master consensus and of the shard machine, and the relations that must hold among them.
 //!
 //! No validity rule depends on them, so processes need not agree on them. The times of the state
 //! transition are in `ownership` and `live_time`.
@@ -101,6 +101,100 @@ pub struct Timing {
     pub update_timeout_ms: u64,
     /// Applies instead while the response may hold a checkpoint, and bounds that sum.
     pub sync_timeout_ms: u64,
+
+    // How slow disks extend the leader timeouts.
+    /// The ordinary timeouts cover a shorter time from a vote to its certificate.
+    pub min_slow_vote_ms: u64,
+    /// The ordinary timeouts cover shorter syncs.
+    pub min_slow_sync_ms: u64,
+    /// It bounds what one stall of the local disk adds to the replacement of a leader.
+    pub max_disk_stall_allowance_ms: u64,
+    /// The same for disks that stay slow.
+    pub max_disk_allowance_ms: u64,
+
+    // What a consensus process repeats.
+    /// The least time between two support reports that show no quorum.
+    pub support_report_interval_ms: u64,
+    /// While its head stands still, a validator compares it with a peer's this often.
+    pub head_comparison_interval_ms: u64,
+    /// The time between the announcements of a fork.
+    pub fork_announcement_interval_ms: u64,
+    /// How long a subscription to a provider lasts without a renewal.
+    pub subscription_duration_ms: u64,
+    /// The time between those renewals.
+    pub subscription_renewal_interval_ms: u64,
+    /// The time between the checks of a provider.
+    pub provider_check_interval_ms: u64,
+
+    // How long a request waits.
+    /// The shortest timeout after which a response may be discarded.
+    pub min_response_timeout_ms: u64,
+    /// How long a response with blocks is still used, although another peer may be asked earlier.
+    pub block_response_timeout_ms: u64,
+    /// How long a recovery query or a clock sample waits for one validator.
+    pub query_timeout_ms: u64,
+    /// Allows for a connection, its handshake and a request.
+    pub dial_timeout_ms: u64,
+    /// How long the first conclusive recovery query waits for the remaining peers. It doubles with each
+    /// retry, because the fastest responders may include faulty ones.
+    pub query_grace_period_ms: u64,
+    /// The limit of that doubling.
+    pub max_query_grace_period_ms: u64,
+    /// The time between recovery queries.
+    pub query_retry_interval_ms: u64,
+
+    // When a shard's owner resends a block, and when it gives one up.
+    /// From a seal to the first resend. It allows for the support reports.
+    pub first_resend_delay_ms: u64,
+    /// Without a quorum, the proposal goes again, directly, to those who are not reported to have voted.
+    pub resend_interval_ms: u64,
+    /// A report may be false, so a block that is not final by then goes to every verifier, and again
+    /// in each tick for as long as they would accept it.
+    pub full_resend_delay_ms: u64,
+    /// A block with a reported quorum is given up once master blocks have omitted it for this much live
+    /// time. The report was false, or the verifiers have restarted and lost their votes.
+    pub omission_timeout_ms: u64,
+    /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
+    pub attempt_timeout_ms: u64,
+    /// A block names a height whose slices are expected at most this long before or after the seal.
+    pub max_forecast_distance_ms: u64,
+    /// How long an owner goes on with a block that is already final. It recognizes that by the hash.
+    pub owner_build_timeout_ms: u64,
+
+    // How long a replica waits for a block.
+    /// The maximum difference between a proposal's chain time and the local clock on arrival.
+    pub max_proposal_clock_difference_ms: u64,
+    /// Relays can reorder batches. A missing one is fetched once none has arrived for this long.
+    pub batch_arrival_timeout_ms: u64,
+    /// A proposal that is still waiting for data after this long has been abandoned by its owner.
+    pub proposal_data_timeout_ms: u64,
+    /// How long a verifier that is slower than the quorum goes on with a block that is already final.
+    pub verifier_build_timeout_ms: u64,
+    /// A block that is not final this long after its proposal may need the vote of a process that is catching up.
+    pub overdue_block_ms: u64,
+    /// Once no peer has had the next block, or its master block, for this long, it is taken to be pruned.
+    pub pruned_timeout_ms: u64,
+    /// The delay after a failed step of catching up.
+    pub sync_retry_delay_ms: u64,
+
+    // When an owner is replaced.
+    /// When in a tick a standby states its readiness. The last master block's slices have arrived by then.
+    pub readiness_offset_ms: u64,
+    /// The time between probes while the owner answers.
+    pub owner_probe_interval_ms: u64,
+    /// The time between probes while the owner does not answer.
+    pub owner_probe_retry_interval_ms: u64,
+    /// An owner is silent once probes have gone unanswered for this long. That exceeds a TCP retransmission.
+    pub owner_silence_timeout_ms: u64,
+    /// A new standby does not count an owner that answers as overdue for this long. After an outage of both,
+    /// that owner has just started too.
+    pub standby_start_timeout_ms: u64,
+    /// The time between measurements of the round trip to an owner that proposes blocks.
+    pub owner_measurement_interval_ms: u64,
+    /// How much longer an overdue owner has while this verifier holds one of its blocks. Leaders may have
+    /// omitted that block, so further ones get their turn. The wait must end, because the owner may have
+    /// given each verifier a different block, or withheld the header.
+    pub stored_block_allowance_ms: u64,
 }
 
 impl Timing {
@@ -141,35 +235,150 @@ impl Timing {
             provider_timeout_ms: tick_ms + 100,
             update_timeout_ms: 300,
             sync_timeout_ms: 1_000,
+            min_slow_vote_ms: 500,
+            min_slow_sync_ms: 100,
+            max_disk_stall_allowance_ms: 3_000,
+            max_disk_allowance_ms: 120_000,
+            support_report_interval_ms: 200,
+            head_comparison_interval_ms: 1_000,
+            fork_announcement_interval_ms: 2_000,
+            subscription_duration_ms: 3_000,
+            subscription_renewal_interval_ms: 1_000,
+            provider_check_interval_ms: 100,
+            min_response_timeout_ms: 1_000,
+            block_response_timeout_ms: 3_000,
+            query_timeout_ms: 2_000,
+            dial_timeout_ms: 2_500,
+            query_grace_period_ms: 150,
+            max_query_grace_period_ms: 600,
+            query_retry_interval_ms: 100,
+            first_resend_delay_ms: tick_ms - 50,
+            resend_interval_ms: 250,
+            full_resend_delay_ms: 2 * tick_ms - 50,
+            omission_timeout_ms: 2 * tick_ms,
+            attempt_timeout_ms: 3 * tick_ms,
+            max_forecast_distance_ms: 250,
+            owner_build_timeout_ms: 2 * tick_ms,
+            max_proposal_clock_difference_ms: 2_000,
+            batch_arrival_timeout_ms: 50,
+            proposal_data_timeout_ms: 10_000,
+            verifier_build_timeout_ms: 100,
+            overdue_block_ms: tick_ms,
+            pruned_timeout_ms: 600,
+            sync_retry_delay_ms: 50,
+            readiness_offset_ms: tick_ms - tick_ms / 8,
+            owner_probe_interval_ms: 100,
+            owner_probe_retry_interval_ms: 50,
+            owner_silence_timeout_ms: 225,
+            standby_start_timeout_ms: 4 * tick_ms,
+            owner_measurement_interval_ms: 16 * tick_ms,
+            stored_block_allowance_ms: tick_ms + tick_ms / 2,
         }
     }
 
     /// Returns the first relation that does not hold.
     const fn validate(self) -> Result<Self, &'static str> {
         let leader_change_ms = self.max_block_gap_ms + self.proposal_margin_ms;
-        Err(if self.max_vote_delay_ms >= self.support_report_delay_ms {
-            "max_vote_delay_ms must be below support_report_delay_ms"
-        } else if self.max_block_gap_ms < self.tick_ms + self.proposal_deadline_ms {
-            "max_block_gap_ms must cover tick_ms and proposal_deadline_ms"
-        } else if self.max_block_gap_ms > MAX_LIVE_GAP_MS {
-            "max_block_gap_ms must not count as a stall of the live clock"
-        } else if self.max_proposal_deadline_ms >= self.tick_ms + self.proposal_deadline_ms {
-            "max_proposal_deadline_ms must precede the next tick's proposal_deadline_ms"
-        } else if self.min_straggler_timeout_ms > self.max_straggler_timeout_ms {
-            "min_straggler_timeout_ms must not exceed max_straggler_timeout_ms"
-        } else if self.proposal_margin_ms
-            <= self.max_straggler_timeout_ms + self.follow_up_interval_ms
-        {
-            "proposal_margin_ms must exceed max_straggler_timeout_ms and follow_up_interval_ms together"
-        } else if self.proposal_margin_ms <= self.parent_finality_timeout_ms {
-            "proposal_margin_ms must exceed parent_finality_timeout_ms"
-        } else if self.stall_timeout_ms <= leader_change_ms {
-            "stall_timeout_ms must outlast a leader change"
-        } else if self.tick_ms + leader_change_ms >= IDLE_TIMEOUT_MS {
-            "a failed leader must be replaced before the owners are overdue"
-        } else {
-            return Ok(self);
-        })
+        let relations = [
+            (
+                self.max_vote_delay_ms < self.support_report_delay_ms,
+                "max_vote_delay_ms must be below support_report_delay_ms",
+            ),
+            (
+                self.max_block_gap_ms >= self.tick_ms + self.proposal_deadline_ms,
+                "max_block_gap_ms must cover tick_ms and proposal_deadline_ms",
+            ),
+            (
+                self.max_block_gap_ms <= MAX_LIVE_GAP_MS,
+                "max_block_gap_ms must not count as a stall of the live clock",
+            ),
+            (
+                self.max_proposal_deadline_ms < self.tick_ms + self.proposal_deadline_ms,
+                "max_proposal_deadline_ms must precede the next tick's proposal_deadline_ms",
+            ),
+            (
+                self.min_straggler_timeout_ms <= self.max_straggler_timeout_ms,
+                "min_straggler_timeout_ms must not exceed max_straggler_timeout_ms",
+            ),
+            (
+                self.proposal_margin_ms
+                    > self.max_straggler_timeout_ms + self.follow_up_interval_ms,
+                "proposal_margin_ms must exceed max_straggler_timeout_ms and follow_up_interval_ms together",
+            ),
+            (
+                self.proposal_margin_ms > self.parent_finality_timeout_ms,
+                "proposal_margin_ms must exceed parent_finality_timeout_ms",
+            ),
+            (
+                self.stall_timeout_ms > leader_change_ms,
+                "stall_timeout_ms must outlast a leader change",
+            ),
+            (
+                self.tick_ms + leader_change_ms < IDLE_TIMEOUT_MS,
+                "a failed leader must be replaced before the owners are overdue",
+            ),
+            (
+                self.subscription_duration_ms >= 3 * self.subscription_renewal_interval_ms,
+                "subscription_duration_ms must outlast two lost renewals",
+            ),
+            (
+                self.min_response_timeout_ms >= 2 * self.max_round_trip_ms,
+                "min_response_timeout_ms must cover twice max_round_trip_ms",
+            ),
+            (
+                self.query_timeout_ms >= 4 * self.max_round_trip_ms,
+                "query_timeout_ms must cover four times max_round_trip_ms",
+            ),
+            (
+                self.dial_timeout_ms >= 5 * self.max_round_trip_ms,
+                "dial_timeout_ms must cover five times max_round_trip_ms",
+            ),
+            (
+                self.max_query_grace_period_ms > self.max_round_trip_ms,
+                "max_query_grace_period_ms must exceed max_round_trip_ms",
+            ),
+            (
+                self.block_response_timeout_ms > self.fetch_retry_ms,
+                "block_response_timeout_ms must exceed fetch_retry_ms",
+            ),
+            (
+                self.first_resend_delay_ms > self.support_report_delay_ms,
+                "first_resend_delay_ms must exceed support_report_delay_ms",
+            ),
+            (
+                self.full_resend_delay_ms < self.attempt_timeout_ms,
+                "full_resend_delay_ms must be below attempt_timeout_ms",
+            ),
+            (
+                self.attempt_timeout_ms <= self.max_proposal_clock_difference_ms,
+                "attempt_timeout_ms must not exceed max_proposal_clock_difference_ms",
+            ),
+            (
+                self.omission_timeout_ms > self.max_block_gap_ms,
+                "omission_timeout_ms must outlast one leader's max_block_gap_ms",
+            ),
+            (
+                self.proposal_data_timeout_ms > self.attempt_timeout_ms,
+                "proposal_data_timeout_ms must exceed attempt_timeout_ms",
+            ),
+            (
+                self.owner_silence_timeout_ms
+                    > self.owner_probe_interval_ms + self.owner_probe_retry_interval_ms,
+                "owner_silence_timeout_ms must outlast a probe and its repetition",
+            ),
+            (
+                self.standby_start_timeout_ms <= IDLE_TIMEOUT_MS,
+                "standby_start_timeout_ms must not exceed the timeout of an idle owner",
+            ),
+        ];
+        let mut index = 0;
+        while index < relations.len() {
+            if let (false, reason) = relations[index] {
+                return Err(reason);
+            }
+            index += 1;
+        }
+        Ok(self)
     }
 }
 

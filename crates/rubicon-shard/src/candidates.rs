@@ -8,6 +8,7 @@ use std::{
     sync::Arc,
 };
 
+use rubicon_master::TIMING;
 use rubicon_types::{Hash, Header, MAX_UNFINALIZED_BLOCKS, MonotonicMs, NodeId};
 
 use crate::{
@@ -16,11 +17,6 @@ use crate::{
     event::BatchSummary,
     proposal::{MAX_BLOCK_BATCHES, Proposal, ProposalId, Refusal, has_clock_stepped_back},
 };
-
-/// Relays can reorder batches. A missing one is fetched once none has arrived for this long.
-const BATCH_ARRIVAL_TIMEOUT_MS: u64 = 50;
-/// A proposal that is still waiting for data after this long has been abandoned by its owner.
-const PROPOSAL_TIMEOUT_MS: u64 = 10_000;
 
 /// Exceeds the number of ticks that are near enough to the local clock to be accepted.
 const MAX_DRAFT_IDS: usize = 16;
@@ -75,7 +71,7 @@ impl<B: BatchSummary> Candidate<B> {
             start_count: 0,
             incomplete_inbound_version: None,
             accepted_at_ms: now_ms,
-            fetch_at_ms: Some(now_ms + BATCH_ARRIVAL_TIMEOUT_MS),
+            fetch_at_ms: Some(now_ms + TIMING.batch_arrival_timeout_ms),
         }
     }
 
@@ -128,7 +124,7 @@ impl<B: BatchSummary> Candidate<B> {
     }
 
     pub fn schedule_fetch(&mut self, now_ms: MonotonicMs) {
-        self.fetch_at_ms = Some(now_ms + BATCH_ARRIVAL_TIMEOUT_MS);
+        self.fetch_at_ms = Some(now_ms + TIMING.batch_arrival_timeout_ms);
     }
 
     /// Fetches the overdue batches, or gives up.
@@ -136,8 +132,8 @@ impl<B: BatchSummary> Candidate<B> {
         if self.stage != Stage::Building {
             return;
         }
-        if context.now.monotonic_ms >= self.accepted_at_ms + PROPOSAL_TIMEOUT_MS {
-            return self.refuse(&Refusal::Timeout(PROPOSAL_TIMEOUT_MS));
+        if context.now.monotonic_ms >= self.accepted_at_ms + TIMING.proposal_data_timeout_ms {
+            return self.refuse(&Refusal::Timeout(TIMING.proposal_data_timeout_ms));
         }
         let hashes: Vec<_> = self.list_missing_batches().collect();
         if !hashes.is_empty()

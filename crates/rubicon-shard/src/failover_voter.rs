@@ -3,14 +3,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use rubicon_master::{OwnerFault, STALE_MASTER_REF_MS};
+use rubicon_master::{OwnerFault, RoundTripEstimator, STALE_MASTER_REF_MS, TIMING};
 use rubicon_types::{MAX_UNFINALIZED_BLOCKS, MonotonicMs, NodeId, TICK_MS};
 
 use crate::{
     action::Action,
     context::Context,
     event::Probe,
-    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS, probe_owner},
+    probe::{Prober, probe_owner},
     proposal::Proposal,
 };
 
@@ -18,14 +18,6 @@ use crate::{
 const MAX_FRESH_AGE_MS: u64 = STALE_MASTER_REF_MS - TICK_MS;
 /// Covers the unfinalized blocks, the final one, and abandoned attempts.
 const MAX_FRESH_BLOCKS: usize = 2 * MAX_UNFINALIZED_BLOCKS;
-/// The longest supported round trip. It bounds what an owner gains by delaying its replies.
-const MAX_ROUND_TRIP_MS: u64 = 500;
-/// The time between measurements of the round trip to an owner that proposes blocks.
-const MEASUREMENT_INTERVAL_MS: u64 = 16 * TICK_MS;
-/// How much longer an overdue owner has while this verifier holds one of its blocks. Leaders may have
-/// omitted that block, so further ones get their turn. The wait must end, because the owner may have
-/// given each verifier a different block, or withheld the header.
-const STORED_BLOCK_ALLOWANCE_MS: u64 = TICK_MS + TICK_MS / 2;
 /// The least time of such an owner on the local clock, because leaders can advance the live time.
 const MIN_STORED_BLOCK_TIMEOUT_MS: u64 = 6 * TICK_MS + TICK_MS / 2;
 
@@ -44,9 +36,8 @@ pub(crate) struct FailoverVoter {
     /// The live time at which the owner was first seen to be overdue.
     overdue_since_ms: Option<u64>,
     prober: Prober,
-    /// The round trip of the last reply if that was too late to prevent a vote, and otherwise 0.
-    timeout_extension_ms: u64,
-    /// The ownership term and the arrival time of that reply.
+    round_trip: RoundTripEstimator,
+    /// The ownership term and the arrival time of the last reply.
     last_reply: Option<(u64, MonotonicMs)>,
     /// The (height, `master_ref`) of the last sealed proposals whose `master_ref` was recent on arrival.
     fresh_blocks: VecDeque<(u64, u64)>,
@@ -74,9 +65,7 @@ impl FailoverVoter {
     pub fn handle_reply<B>(&mut self, context: &Context<B>, reply: Probe) {
         let now_ms = context.now.monotonic_ms;
         self.last_reply = Some((context.get_entry().term, now_ms));
-        let round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
-        let is_late = round_trip_ms >= SILENCE_TIMEOUT_MS.next_multiple_of(PROBE_RETRY_INTERVAL_MS);
-        self.timeout_extension_ms = u64::from(is_late) * round_trip_ms.min(MAX_ROUND_TRIP_MS);
+        (self.round_trip).record_sample(now_ms.saturating_sub(reply.sent_at_ms));
         self.end_silence();
     }
 
@@ -84,6 +73,18 @@ impl FailoverVoter {
     fn get_reply_time_ms<B>(&self, context: &Context<B>) -> Option<MonotonicMs> {
         let (term, time_ms) = self.last_reply?;
         (term == context.get_entry().term).then_some(time_ms)
+    }
+
+    /// The round trip, if a reply would otherwise come too late to prevent a vote. The limit bounds what an
+    /// owner gains by delaying its replies.
+    fn get_timeout_extension_ms<B>(&self, context: &Context<B>) -> u64 {
+        let round_trip_ms = match self.get_reply_time_ms(context) {
+            Some(_) => (self.round_trip.get_allowance_ms(1)).min(TIMING.max_round_trip_ms),
+            None => TIMING.max_round_trip_ms,
+        };
+        let vote_time_ms = (TIMING.owner_silence_timeout_ms)
+            .next_multiple_of(TIMING.owner_probe_retry_interval_ms);
+        u64::from(round_trip_ms >= vote_time_ms) * round_trip_ms
     }
 
     fn end_silence(&mut self) {
@@ -94,9 +95,9 @@ impl FailoverVoter {
         let Some(queue) = proposal.queue.filter(|_| proposal.is_sealed) else {
             return;
         };
-        if (self.get_reply_time_ms(context))
-            .is_none_or(|time_ms| context.now.monotonic_ms >= time_ms + MEASUREMENT_INTERVAL_MS)
-        {
+        if (self.get_reply_time_ms(context)).is_none_or(|time_ms| {
+            context.now.monotonic_ms >= time_ms + TIMING.owner_measurement_interval_ms
+        }) {
             probe_owner(context);
         }
         let block = (proposal.height, queue.master_ref);
@@ -121,19 +122,17 @@ impl FailoverVoter {
         {
             return;
         }
-        let extension_ms = match self.get_reply_time_ms(context) {
-            Some(_) => self.timeout_extension_ms,
-            None => MAX_ROUND_TRIP_MS,
-        };
         if is_idle
-            || self.prober.silence_ms >= SILENCE_TIMEOUT_MS + extension_ms
+            || self.prober.silence_ms
+                >= TIMING.owner_silence_timeout_ms + self.get_timeout_extension_ms(context)
             || self.is_owner_stale(context)
         {
             for standby in std::mem::take(&mut self.requesters) {
                 context.push_action(Action::SendFailoverVote(standby, fault));
             }
         }
-        self.prober.send_probe(context, PROBE_RETRY_INTERVAL_MS);
+        self.prober
+            .send_probe(context, TIMING.owner_probe_retry_interval_ms);
     }
 
     /// Whether the owner is overdue, and has no stored block that explains that.
@@ -151,7 +150,7 @@ impl FailoverVoter {
         let has_block = (self.stored_block)
             .is_some_and(|(term, height)| term == fault.term && height > fault.height);
         !has_block
-            || (overdue_ms >= STORED_BLOCK_ALLOWANCE_MS
+            || (overdue_ms >= TIMING.stored_block_allowance_ms
                 && context.poll_deadline(current_since_ms + MIN_STORED_BLOCK_TIMEOUT_MS))
     }
 

@@ -6,7 +6,7 @@ use std::{
 };
 
 use rubicon_engine::BuildError;
-use rubicon_master::MasterState;
+use rubicon_master::{MasterState, TIMING};
 use rubicon_types::{Hash, Header, MonotonicMs, NodeId, TICK_MS};
 
 use crate::{
@@ -24,13 +24,6 @@ use crate::{
     sync::{MAX_CURRENT_LAG_BLOCKS, Synchronizer, compute_lag},
     verifier,
 };
-
-/// How long a verifier that is slower than the quorum goes on with a block that is already final.
-const VERIFIER_BUILD_TIMEOUT_MS: u64 = 100;
-/// An owner recognizes its final block by the hash, so it goes on for longer.
-const OWNER_BUILD_TIMEOUT_MS: u64 = 2 * TICK_MS;
-/// A block that is not final this long after its proposal may need the vote of a process that is catching up.
-const OVERDUE_BLOCK_MS: u64 = TICK_MS;
 
 /// One replica of one shard: an owner, a standby or a verifier.
 ///
@@ -424,8 +417,8 @@ impl<B: BatchSummary> ShardMachine<B> {
         } = self;
         // A standby executes nothing: it applies each block's commit record once that is final.
         let build_timeout_ms = match role {
-            Role::Verifier(_) if is_verifying => Some(VERIFIER_BUILD_TIMEOUT_MS),
-            Role::Owner(_) => Some(OWNER_BUILD_TIMEOUT_MS),
+            Role::Verifier(_) if is_verifying => Some(TIMING.verifier_build_timeout_ms),
+            Role::Owner(_) => Some(TIMING.owner_build_timeout_ms),
             _ => None,
         };
         synchronizer.request_next_step(context, builder, candidates, build_timeout_ms.unwrap_or(0));
@@ -467,8 +460,10 @@ impl<B: BatchSummary> ShardMachine<B> {
     /// Returns whether the other verifiers have failed to make a block final in time.
     fn poll_overdue_block(&mut self) -> bool {
         let final_height = self.context.get_entry().header.height;
-        (self.candidates.find_oldest_seal_ms(final_height))
-            .is_some_and(|sealed_at_ms| self.context.poll_deadline(sealed_at_ms + OVERDUE_BLOCK_MS))
+        (self.candidates.find_oldest_seal_ms(final_height)).is_some_and(|sealed_at_ms| {
+            self.context
+                .poll_deadline(sealed_at_ms + TIMING.overdue_block_ms)
+        })
     }
 
     /// Follows the master state's ownership.

@@ -4,11 +4,6 @@ use rubicon_types::MonotonicMs;
 
 use crate::{action::Action, context::Context, event::Probe};
 
-/// The time between probes while the owner does not answer.
-pub(crate) const PROBE_RETRY_INTERVAL_MS: u64 = 50;
-/// An owner is silent once probes have gone unanswered for this long. That exceeds a TCP retransmission.
-pub(crate) const SILENCE_TIMEOUT_MS: u64 = 225;
-
 #[derive(Default)]
 pub(crate) struct Prober {
     /// When the next probe is due.

@@ -1,16 +1,15 @@
 //! What an owner announces about a block, before its tick and at it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use rubicon_master::TIMING;
 use rubicon_types::{Hash, ShardId, TICK_MS};
 
 /// The maximum number of batches in one block.
 pub const MAX_BLOCK_BATCHES: usize = 1024;
-/// The maximum difference between a proposal's chain time and the local clock on arrival.
-pub(crate) const MAX_CLOCK_DIFFERENCE_MS: u64 = 2_000;
 
 /// Whether the chain clock has stepped back since a proposal for `chain_time_ms` was made or accepted.
 pub(crate) fn has_clock_stepped_back(chain_time_ms: u64, now_ms: u64) -> bool {
-    chain_time_ms > now_ms + MAX_CLOCK_DIFFERENCE_MS
+    chain_time_ms > now_ms + TIMING.max_proposal_clock_difference_ms
 }
 
 /// A block's inputs so far. The network authenticates the owner as their origin.
@@ -68,7 +67,8 @@ pub(crate) enum Input {
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum Refusal {
     #[error(
-        "chain_time_ms {chain_time_ms} is not a tick within {MAX_CLOCK_DIFFERENCE_MS} ms of the local clock, {now_ms}"
+        "chain_time_ms {chain_time_ms} is not a tick within {} ms of the local clock, {now_ms}",
+        TIMING.max_proposal_clock_difference_ms
     )]
     ChainTime { chain_time_ms: u64, now_ms: u64 },
     #[error("the proposal has {0} batches; the limit is {MAX_BLOCK_BATCHES}")]
@@ -108,7 +108,7 @@ impl Proposal {
     pub(crate) fn validate(&self, now_ms: u64) -> Result<(), Refusal> {
         let (chain_time_ms, batch_count) = (self.chain_time_ms, self.batch_hashes.len());
         if !chain_time_ms.is_multiple_of(TICK_MS)
-            || chain_time_ms.abs_diff(now_ms) > MAX_CLOCK_DIFFERENCE_MS
+            || chain_time_ms.abs_diff(now_ms) > TIMING.max_proposal_clock_difference_ms
         {
             return Err(Refusal::ChainTime {
                 chain_time_ms,

@@ -1,33 +1,21 @@
 //! When a collator that does not own the shard asks for it.
 
-use rubicon_master::{Certificate, OwnerFault, ReadinessEffect};
+use rubicon_master::{Certificate, OwnerFault, ReadinessEffect, RoundTripEstimator, TIMING};
 use rubicon_types::{MonotonicMs, TICK_MS};
 
-use crate::{
-    action::Action,
-    context::Context,
-    event::Probe,
-    probe::{PROBE_RETRY_INTERVAL_MS, Prober, SILENCE_TIMEOUT_MS},
-};
+use crate::{action::Action, context::Context, event::Probe, probe::Prober};
 
-/// Just before a tick, the last master block's slices have arrived.
-const ATTESTATION_OFFSET_MS: u64 = TICK_MS - TICK_MS / 8;
-/// The time between probes while the owner answers.
-const PROBE_INTERVAL_MS: u64 = 100;
-/// The round trips by which [`SILENCE_TIMEOUT_MS`] is extended.
+/// The round trips by which `owner_silence_timeout_ms` is extended.
 const SILENCE_ROUND_TRIPS: u64 = 3;
 /// After this many round trips of silence the verifiers are asked, so that their probes overlap these.
 const VOTE_REQUEST_ROUND_TRIPS: u64 = 2;
-/// A new standby does not count an owner that answers as overdue for this long. After an outage of both,
-/// that owner has just started too.
-const START_TIMEOUT_MS: u64 = 4 * TICK_MS;
 
 #[derive(Default)]
 pub(crate) struct Standby {
     started_at_ms: Option<MonotonicMs>,
     attested_tick_ms: u64,
     prober: Prober,
-    round_trip_ms: u64,
+    round_trip: RoundTripEstimator,
     /// Whether the silence has outlasted its timeout.
     is_owner_silent: bool,
     /// When a report of silence may be sent again, since it goes to one leader only.
@@ -51,9 +39,9 @@ impl Standby {
         }
         let (tick_ms, now_ms) = (context.now.tick_ms(), context.now.monotonic_ms);
         let started_at_ms = *self.started_at_ms.get_or_insert(now_ms);
-        context.poll_chain_time(tick_ms + TICK_MS + ATTESTATION_OFFSET_MS);
+        context.poll_chain_time(tick_ms + TICK_MS + TIMING.readiness_offset_ms);
         let is_attestation_due = self.attested_tick_ms != tick_ms
-            && context.poll_chain_time(tick_ms + ATTESTATION_OFFSET_MS);
+            && context.poll_chain_time(tick_ms + TIMING.readiness_offset_ms);
         if is_attestation_due {
             self.attested_tick_ms = tick_ms;
         }
@@ -63,7 +51,7 @@ impl Standby {
             return;
         };
         let is_overdue = context.master.is_owner_overdue(context.config.shard)
-            && context.poll_deadline(started_at_ms + START_TIMEOUT_MS);
+            && context.poll_deadline(started_at_ms + TIMING.standby_start_timeout_ms);
         let (is_request_due, is_statement_due) = match effect {
             ReadinessEffect::FailedOwner => (
                 is_reply_overdue || (is_overdue && now_ms >= self.request_at_ms),
@@ -99,7 +87,7 @@ impl Standby {
     /// Probes the owner from just before a tick until that tick's block is final. Returns whether it
     /// has just repeated a probe whose reply is overdue.
     fn probe_owner<B>(&mut self, context: &mut Context<B>) -> bool {
-        let start_ms = context.get_entry().header.chain_time_ms + ATTESTATION_OFFSET_MS;
+        let start_ms = context.get_entry().header.chain_time_ms + TIMING.readiness_offset_ms;
         if !context.poll_chain_time(start_ms) {
             self.end_silence();
             return false;
@@ -108,19 +96,20 @@ impl Standby {
             return false;
         }
         let silence_ms = self.prober.silence_ms;
-        self.is_owner_silent =
-            silence_ms >= SILENCE_TIMEOUT_MS + SILENCE_ROUND_TRIPS * self.round_trip_ms;
+        self.is_owner_silent = silence_ms
+            >= TIMING.owner_silence_timeout_ms
+                + self.round_trip.get_allowance_ms(SILENCE_ROUND_TRIPS);
         let interval_ms = match silence_ms {
-            0 => PROBE_INTERVAL_MS,
-            _ => PROBE_RETRY_INTERVAL_MS,
+            0 => TIMING.owner_probe_interval_ms,
+            _ => TIMING.owner_probe_retry_interval_ms,
         };
         self.prober.send_probe(context, interval_ms);
-        silence_ms > VOTE_REQUEST_ROUND_TRIPS * self.round_trip_ms
+        silence_ms > self.round_trip.get_allowance_ms(VOTE_REQUEST_ROUND_TRIPS)
     }
 
     pub fn handle_reply(&mut self, now_ms: MonotonicMs, reply: Probe) {
         self.end_silence();
-        self.round_trip_ms = now_ms.saturating_sub(reply.sent_at_ms);
+        (self.round_trip).record_sample(now_ms.saturating_sub(reply.sent_at_ms));
     }
 
     pub fn handle_certificate<B>(

@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 
+use rubicon_master::TIMING;
 use rubicon_types::MonotonicMs;
 
 use crate::{
@@ -21,9 +22,6 @@ pub const MAX_CATCH_UP_BLOCKS: u64 = 64;
 const MAX_SYNCED_LAG_BLOCKS: u64 = 8;
 /// A replica that keeps up lacks at most this many final blocks.
 pub const MAX_CURRENT_LAG_BLOCKS: u64 = 1;
-/// Once no peer has had the next block, or its master block, for this long, it is taken to be pruned.
-const PRUNED_TIMEOUT_MS: u64 = 600;
-const RETRY_DELAY_MS: u64 = 50;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Request {
@@ -127,8 +125,9 @@ impl Synchronizer {
             context.get_entry().finalized_at,
         );
         let is_pruned = self.failed.is_some()
-            && (self.waiting_since_ms)
-                .is_some_and(|since_ms| context.now.monotonic_ms >= since_ms + PRUNED_TIMEOUT_MS);
+            && (self.waiting_since_ms).is_some_and(|since_ms| {
+                context.now.monotonic_ms >= since_ms + TIMING.pruned_timeout_ms
+            });
         // While no peer can serve a snapshot, for example after a restart of all of them, the log may still have the block.
         let usable_tip = builder.tip.filter(|tip| {
             let is_far_behind = lag > MAX_CATCH_UP_BLOCKS && !tip.has_stored_child;
@@ -184,6 +183,6 @@ impl Synchronizer {
     pub fn handle_failure(&mut self, now_ms: MonotonicMs) {
         self.blocks.clear();
         self.failed = self.outstanding.take();
-        self.retry_at_ms = now_ms + RETRY_DELAY_MS;
+        self.retry_at_ms = now_ms + TIMING.sync_retry_delay_ms;
     }
 }

@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures::{StreamExt, stream::FuturesUnordered};
 use parking_lot::Mutex;
-use rubicon_master::compute_quorum;
+use rubicon_master::{TIMING, compute_quorum};
 use rubicon_network::{Channel, Requests};
 use rubicon_runtime::Runtime;
 use rubicon_store::{Location, RecordKey, Store};
@@ -26,7 +26,6 @@ use rules::{LocalTimes, RunningClocks, Sample, TOLERANCE_US};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const START_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a follower waits for one validator before it asks all of them.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a starting process waits after a query in which the validators disagreed.
@@ -191,7 +190,12 @@ impl Clock {
 
     async fn request_process_sample(&self, peer: NodeId) -> Option<Sample> {
         let (network, sent_at_us) = (&self.chain.node.network, self.runtime.now_us());
-        let response = network.request(peer, Channel::Clock, Bytes::new(), REQUEST_TIMEOUT);
+        let response = network.request(
+            peer,
+            Channel::Clock,
+            Bytes::new(),
+            Duration::from_millis(TIMING.query_timeout_ms),
+        );
         let reading = decode::<Option<Reading>>(&response.await.ok()?).ok()??;
         let now_us = self.runtime.now_us();
         Some(Sample {
@@ -226,7 +230,7 @@ impl Clock {
         samples
     }
 
-    /// Like [`Self::request_sample`], but retries until [`REQUEST_TIMEOUT`] has elapsed.
+    /// Like [`Self::request_sample`], but retries until `query_timeout_ms` has elapsed.
     async fn poll_sample(&self, validator: u16) -> Option<Sample> {
         let retry = async {
             loop {
@@ -236,7 +240,9 @@ impl Clock {
                 }
             }
         };
-        self.runtime.timeout(REQUEST_TIMEOUT, retry).await
+        self.runtime
+            .timeout(Duration::from_millis(TIMING.query_timeout_ms), retry)
+            .await
     }
 
     /// Waits for any validator whose clock is set, and returns the local estimate if they agree.

@@ -7,6 +7,7 @@ use futures::{
     future::{BoxFuture, join_all},
 };
 use parking_lot::{MappedMutexGuard, MutexGuard};
+use rubicon_master::TIMING;
 use rubicon_store::{Location, RecordKey, Store};
 
 use super::journal::{Journal, SharedJournal};
@@ -15,7 +16,7 @@ use crate::{
     engine::Engine,
     machine::{ConsensusAction, ConsensusEvent, Event, ProbeResult, Recovery},
     message::PeerRequest,
-    node::{FETCH_TIMEOUT, Node},
+    node::Node,
 };
 
 pub(super) struct ConsensusDriver {
@@ -90,8 +91,11 @@ impl ConsensusDriver {
             ConsensusAction::FetchProposal { peer, hash } => {
                 let node = Arc::clone(node);
                 return Some(Box::pin(async move {
-                    let response =
-                        node.request_peer(peer, PeerRequest::GetProposal(hash), FETCH_TIMEOUT);
+                    let response = node.request_peer(
+                        peer,
+                        PeerRequest::GetProposal(hash),
+                        Duration::from_millis(TIMING.block_response_timeout_ms),
+                    );
                     let response = response.await;
                     Some(
                         ConsensusEvent::ProposalFetched {

@@ -18,7 +18,7 @@ use futures::{
     future::BoxFuture,
     stream::{self, BoxStream, FuturesUnordered},
 };
-use rubicon_master::{OwnerEvent, RunId, VoteSigner};
+use rubicon_master::{OwnerEvent, RunId, TIMING, VoteSigner};
 use rubicon_network::{Channel, Lane, Receiver, Responder};
 use rubicon_store::{Location, RecordKey, Store};
 use rubicon_types::{MonotonicMs, NodeId, SecretKey};
@@ -31,7 +31,6 @@ use crate::{
     machine::{Action, CallId, ConsensusEvent, Event, MasterMachine, UpdatePurpose, UpdateRequest},
     mailbox::{Caller, Input},
     message::{ProviderRequest, Update},
-    node::FETCH_TIMEOUT,
 };
 use consensus::ConsensusDriver;
 pub(crate) use journal::{SharedJournal, run_journal_pruning};
@@ -442,8 +441,13 @@ async fn fetch_update(chain: Arc<Chain>, request: UpdateRequest) -> Event {
             }
         ),
     };
-    let response: Option<Update> =
-        (node.request(provider, Channel::Provider, message, FETCH_TIMEOUT)).await;
+    let response: Option<Update> = (node.request(
+        provider,
+        Channel::Provider,
+        message,
+        Duration::from_millis(TIMING.block_response_timeout_ms),
+    ))
+    .await;
     if let Some(update) = &response {
         (chain.wait_reasons.lock()).record_report(
             provider,

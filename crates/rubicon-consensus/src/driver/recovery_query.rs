@@ -4,7 +4,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use rubicon_master::{Finality, QuorumCertificate, VoteSubject};
+use rubicon_master::{Finality, QuorumCertificate, TIMING, VoteSubject};
 use rubicon_store::Store;
 
 use crate::{
@@ -15,13 +15,6 @@ use crate::{
     witness::{Decision, StartGate},
 };
 
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long the first conclusive recovery query waits for the remaining peers. It doubles with each
-/// retry, because the fastest responders may include faulty ones.
-const GRACE_PERIOD: Duration = Duration::from_millis(150);
-/// Above the longest supported round trip.
-const MAX_GRACE_PERIOD: Duration = Duration::from_millis(600);
-const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 const WITNESS_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -51,11 +44,12 @@ pub(super) fn start_recovery_query(chain: &Arc<Chain>, store: Store, recovery: &
 
 impl QueryTask {
     async fn run(self) {
-        let mut grace_period = GRACE_PERIOD;
+        let mut grace_period = Duration::from_millis(TIMING.query_grace_period_ms);
         while !self.chain.is_voting() {
             let mut interval = self.chain.node.runtime.sleep(SURVEY_INTERVAL);
             let (mut query, candidates) = self.collect_responses(grace_period).await;
-            grace_period = (2 * grace_period).min(MAX_GRACE_PERIOD);
+            grace_period =
+                (2 * grace_period).min(Duration::from_millis(TIMING.max_query_grace_period_ms));
             let certificates = self.select_certificates(candidates);
             let views = (certificates.iter()).map(|entry| compute_entered_view(&entry.subject));
             query.highest_view = views.fold(self.view, u64::max);
@@ -165,13 +159,18 @@ impl QueryTask {
         {
             match response {
                 Some(response) => self.add_response(&mut query, &mut candidates, peer, response),
-                None => requests.push(self.request_response(peer, RETRY_INTERVAL)),
+                None => {
+                    requests.push(self.request_response(
+                        peer,
+                        Duration::from_millis(TIMING.query_retry_interval_ms),
+                    ))
+                }
             }
         }
         query.is_log_complete = !self.store.is_incomplete();
         let timeout = match query.is_conclusive(validator_count) {
             true => grace_period,
-            false => REQUEST_TIMEOUT,
+            false => Duration::from_millis(TIMING.query_timeout_ms),
         };
         let collect_remaining = async {
             while let Some((peer, response)) = requests.next().await {
@@ -194,7 +193,11 @@ impl QueryTask {
             view: self.view,
             finalized_view: self.finalized_view,
         };
-        let response = self.chain.node.request_peer(peer, request, REQUEST_TIMEOUT);
+        let response = self.chain.node.request_peer(
+            peer,
+            request,
+            Duration::from_millis(TIMING.query_timeout_ms),
+        );
         (peer, response.await)
     }
 

@@ -17,9 +17,9 @@ use commonware_cryptography::blake3::Digest;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::CacheRef;
 use commonware_utils::{NZU16, NZUsize, NonZeroDuration, ordered::Set};
-use rubicon_master::QuorumCertificate;
+use rubicon_master::{QuorumCertificate, TIMING};
 
-use crate::{chain::Chain, message::Vote, node::MIN_RESPONSE_TIMEOUT};
+use crate::{chain::Chain, message::Vote};
 use blocker::MutingBlocker;
 use callbacks::Callbacks;
 use context::EngineContext;
@@ -69,7 +69,9 @@ impl Engine {
             view_retention: ViewDelta::new(2),
             skip: SkipPolicy::Disabled,
             // The resolver discards a response that arrives later.
-            fetch_timeout: NonZeroDuration::new_panic(MIN_RESPONSE_TIMEOUT),
+            fetch_timeout: NonZeroDuration::new_panic(Duration::from_millis(
+                TIMING.min_response_timeout_ms,
+            )),
             fetch_retry_delay: Duration::from_millis(50),
             forward: ForwardPolicy::Disabled,
         };

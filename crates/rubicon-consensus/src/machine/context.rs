@@ -7,7 +7,7 @@ use std::{
 
 use borsh::BorshSerialize;
 use rand::{Rng, SeedableRng, rngs::StdRng};
-use rubicon_master::{MasterBlock, TIMING};
+use rubicon_master::{MasterBlock, RoundTripEstimator, TIMING};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::{MonotonicMs, NodeId, TICK_MS, encode};
@@ -15,7 +15,6 @@ use rubicon_types::{MonotonicMs, NodeId, TICK_MS, encode};
 use super::{
     action::Action,
     event::{Event, Now},
-    round_trip::RoundTripEstimator,
 };
 use crate::{head::Head, members::Members, schedule::Schedule};
 

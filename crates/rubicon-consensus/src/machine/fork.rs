@@ -1,14 +1,12 @@
 //! The exchange of a fork's evidence between processes.
 
 use bytes::Bytes;
-use rubicon_master::ForkEvidence;
+use rubicon_master::{ForkEvidence, TIMING};
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_types::MonotonicMs;
 
 use super::{action::Action, context::Context, event::Event};
-
-const ANNOUNCEMENT_INTERVAL_MS: u64 = 2_000;
 
 #[derive(Default)]
 pub(super) struct ForkExchange {
@@ -40,6 +38,6 @@ impl ForkExchange {
         };
         let payload = evidence.encode().into();
         context.push_action(Action::Multicast(Channel::Fork, recipients, payload));
-        self.announce_at_ms = Some(context.schedule_timeout(ANNOUNCEMENT_INTERVAL_MS));
+        self.announce_at_ms = Some(context.schedule_timeout(TIMING.fork_announcement_interval_ms));
     }
 }

@@ -7,7 +7,6 @@
 //! | `fork` | When the evidence of a fork is sent |
 //! | `follower`, `subscription` | Which pushed blocks a follower takes, and from which provider |
 //! | `routing`, `keepalive` | Which validators get the votes and headers, and which connections stay open |
-//! | `round_trip` | What the network adds to each timeout |
 //! | `voter` | What a verifier's tick vote lists |
 //! | `submitter` | Which headers and statements a collator sends, and what its owners learn |
 //! | `delivery` | When a vote or header is sent again |
@@ -27,7 +26,6 @@ mod keepalive;
 #[cfg(test)]
 mod model;
 mod rejoin;
-mod round_trip;
 mod routing;
 mod submitter;
 mod subscription;

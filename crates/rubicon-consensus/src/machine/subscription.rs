@@ -6,10 +6,6 @@ use rubicon_types::{Hash, MonotonicMs, Role};
 use super::{
     catch_up::request_update, context::Context, event::UpdatePurpose, final_chain::FinalChain,
 };
-use crate::message::SUBSCRIPTION_DURATION_MS;
-
-const RENEWAL_INTERVAL_MS: u64 = SUBSCRIPTION_DURATION_MS / 3;
-const CHECK_INTERVAL_MS: u64 = 100;
 
 /// All times are on the monotonic clock.
 pub(super) struct Subscription {
@@ -93,7 +89,7 @@ impl Subscription {
         if is_current {
             chain.mark_synced(context);
         }
-        self.deadline_ms = context.schedule_timeout(CHECK_INTERVAL_MS);
+        self.deadline_ms = context.schedule_timeout(TIMING.provider_check_interval_ms);
         match (attempt, is_current) {
             (Attempt::Renewal, true) => {
                 if self.provider != self.preferred_provider
@@ -143,10 +139,13 @@ impl Subscription {
         } else if is_silent {
             self.ask_substitute(context, chain, Attempt::Poll);
         } else if now_ms >= self.renew_at_ms {
-            (self.renew_at_ms, self.last_asked) = (now_ms + RENEWAL_INTERVAL_MS, self.provider);
+            (self.renew_at_ms, self.last_asked) = (
+                now_ms + TIMING.subscription_renewal_interval_ms,
+                self.provider,
+            );
             self.start_attempt(context, chain, Attempt::Renewal);
         } else {
-            self.deadline_ms = context.schedule_timeout(CHECK_INTERVAL_MS);
+            self.deadline_ms = context.schedule_timeout(TIMING.provider_check_interval_ms);
         }
     }
 

@@ -3,11 +3,10 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use rubicon_master::ProvenBlock;
+use rubicon_master::{ProvenBlock, TIMING};
 use rubicon_network::Channel;
 use rubicon_types::{ApprovedEpochStart, NodeId, decode, encode};
 
-use super::rules::REQUEST_TIMEOUT_MS;
 use crate::node::Node;
 
 /// What a witness knows. The request is the validator's epoch. Only `lacks_chain` is taken on trust.
@@ -28,7 +27,7 @@ pub(super) async fn fetch_report(
     epoch: u32,
 ) -> Option<WitnessReport> {
     let payload = encode(&epoch).into();
-    let timeout = Duration::from_millis(REQUEST_TIMEOUT_MS);
+    let timeout = Duration::from_millis(TIMING.dial_timeout_ms);
     let response = (node.network).request(witness, Channel::WitnessReport, payload, timeout);
     decode(&response.await.ok()?).ok()
 }

@@ -1,13 +1,13 @@
 //! Decides, without I/O, whether the witnesses' reports let a starting validator vote.
 
+use rubicon_master::TIMING;
+
 use crate::waiting::WaitReason;
 
 /// How long a validator waits for silent witnesses, and for the data of a later block.
 const WITNESS_TIMEOUT_MS: u64 = 2_000;
 /// Applies instead if the head is recent, so that a stopped witness hardly delays a restart.
 const RECENT_HEAD_TIMEOUT_MS: u64 = 500;
-/// Allows for the connection, its handshake and the request at the longest supported round trip.
-pub(super) const REQUEST_TIMEOUT_MS: u64 = 2_500;
 
 /// What a starting validator knows.
 #[derive(Clone, Copy, Default)]
@@ -33,7 +33,7 @@ pub(super) struct Findings {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Decision {
     Resume,
-    /// Another decision follows within [`REQUEST_TIMEOUT_MS`].
+    /// Another decision follows within `dial_timeout_ms`.
     Pending,
     Wait(WaitReason),
 }
@@ -50,11 +50,11 @@ impl Findings {
             }
             // This delays no payment, because no shard runs without a collator.
             None if self.is_unwitnessed && !self.are_peers_voting && !self.is_start_confirmed => {
-                (Decision::Wait(WaitReason::Archive), REQUEST_TIMEOUT_MS)
+                (Decision::Wait(WaitReason::Archive), TIMING.dial_timeout_ms)
             }
             None if !self.has_silent_witness => (Decision::Resume, 0),
             None if self.is_head_recent && self.are_peers_voting => (Decision::Resume, 0),
-            None if self.has_pending_request => (Decision::Resume, REQUEST_TIMEOUT_MS),
+            None if self.has_pending_request => (Decision::Resume, TIMING.dial_timeout_ms),
             None if !self.is_head_recent => (Decision::Resume, WITNESS_TIMEOUT_MS),
             None => (Decision::Resume, RECENT_HEAD_TIMEOUT_MS),
         };

@@ -2,14 +2,14 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use rubicon_master::{OwnerEvent, SupportReport, compute_quorum};
+use rubicon_master::{OwnerEvent, SupportReport, TIMING, compute_quorum};
 use rubicon_types::{Hash, Header, MonotonicMs, TICK_MS};
 
 use super::draft::Draft;
 use crate::{
     action::Action,
     context::{Context, record_block_phase},
-    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal},
+    proposal::Proposal,
 };
 
 /// Another block is final at the height of the attempt, or of its ancestor.
@@ -18,16 +18,6 @@ pub(super) const LOST_RACE_REASON: &str = "lost_race";
 pub(super) const EPOCH_END_REASON: &str = "epoch_ended";
 /// The attempt named a master height early, and a slice of it has not arrived.
 pub(super) const MISSING_SLICE_REASON: &str = "missing_slice";
-/// Without a quorum, the proposal goes again, directly, to those who are not reported to have voted.
-const RESEND_INTERVAL_MS: u64 = 250;
-/// Allows for the support reports, which collectors send 400 ms after the tick.
-const FIRST_RESEND_DELAY_MS: u64 = 550;
-/// A report may be false, so a block that is not final by then goes to every verifier, and again
-/// in each tick for as long as they would accept it.
-const FULL_RESEND_DELAY_MS: u64 = FIRST_RESEND_DELAY_MS + TICK_MS;
-/// A block with a reported quorum is given up once master blocks have omitted it for this much live
-/// time. The report was false, or the verifiers have restarted and lost their votes.
-const OMISSION_TIMEOUT_MS: u64 = 2 * TICK_MS;
 
 /// Whether the slices that a sealed proposal names can be read.
 #[derive(Clone, Copy)]
@@ -95,8 +85,8 @@ impl<B> Attempt<B> {
             binding_limit: draft.binding_limit,
             submitted_at_ms: None,
             supporters: BTreeSet::new(),
-            full_resend_at_ms: Some(now_ms + FULL_RESEND_DELAY_MS),
-            resend_at_ms: now_ms + FIRST_RESEND_DELAY_MS,
+            full_resend_at_ms: Some(now_ms + TIMING.full_resend_delay_ms),
+            resend_at_ms: now_ms + TIMING.first_resend_delay_ms,
         }
     }
 
@@ -114,7 +104,7 @@ impl<B> Attempt<B> {
         self.certified_at_ms.is_some()
     }
 
-    /// Returns whether [`OMISSION_TIMEOUT_MS`] has passed. Only master blocks count that were proposed
+    /// Returns whether `omission_timeout_ms` has passed. Only master blocks count that were proposed
     /// after the report, and after the block's parent and `master_ref`.
     pub fn poll_omission_timeout(&mut self, context: &Context<B>) -> bool {
         let (master, entry) = (&context.master, context.get_entry());
@@ -122,7 +112,8 @@ impl<B> Attempt<B> {
             && entry.finalized_at.max(get_master_ref(&self.proposal)) < master.height
             && (self.reported_at_ms).is_some_and(|time_ms| time_ms <= master.time_ms);
         let now_ms = master.clock.now_ms();
-        is_omitted && now_ms >= *self.omitted_at_live_ms.get_or_insert(now_ms) + OMISSION_TIMEOUT_MS
+        is_omitted
+            && now_ms >= *self.omitted_at_live_ms.get_or_insert(now_ms) + TIMING.omission_timeout_ms
     }
 
     pub fn has_hash(&self, hash: &Hash) -> bool {
@@ -204,10 +195,10 @@ impl<B> Attempt<B> {
         .is_some()
         {
             let age_ms = (context.now.chain_ms).saturating_sub(self.proposal.chain_time_ms);
-            self.full_resend_at_ms = (age_ms + TICK_MS <= MAX_CLOCK_DIFFERENCE_MS)
+            self.full_resend_at_ms = (age_ms + TICK_MS <= TIMING.max_proposal_clock_difference_ms)
                 .then_some(context.now.monotonic_ms + TICK_MS)
                 .filter(|at_ms| !context.poll_deadline(*at_ms));
-            self.resend_at_ms = context.now.monotonic_ms + RESEND_INTERVAL_MS;
+            self.resend_at_ms = context.now.monotonic_ms + TIMING.resend_interval_ms;
             let recipients = context.config.verifiers.keys().copied().collect();
             context.push_action(Action::SendProposal(self.proposal.clone(), recipients));
         }
@@ -217,7 +208,7 @@ impl<B> Attempt<B> {
     }
 
     fn resend_proposal(&mut self, context: &mut Context<B>) {
-        self.resend_at_ms = context.now.monotonic_ms + RESEND_INTERVAL_MS;
+        self.resend_at_ms = context.now.monotonic_ms + TIMING.resend_interval_ms;
         let recipients = (context.config.verifiers.iter())
             .filter(|(_, validator)| !self.supporters.contains(validator))
             .map(|(node, _)| *node);

@@ -6,12 +6,11 @@
 
 use std::collections::VecDeque;
 
+use rubicon_master::TIMING;
 use rubicon_types::MonotonicMs;
 
 use crate::context::Context;
 
-/// A block names a height whose slices are expected at most this long before or after the seal.
-const MAX_FORECAST_DISTANCE_MS: u64 = 250;
 /// The forecast is the median of this many delays.
 const DELAY_SAMPLE_COUNT: usize = 5;
 /// An owner that lacks more heights than this is catching up.
@@ -66,7 +65,7 @@ impl SliceForecast {
         for entry in &self.pending {
             let is_due = self.predict_arrival_ms(entry).is_some_and(|at_ms| {
                 let now_ms = context.now.monotonic_ms;
-                at_ms.max(now_ms) - at_ms.min(now_ms) <= MAX_FORECAST_DISTANCE_MS
+                at_ms.max(now_ms) - at_ms.min(now_ms) <= TIMING.max_forecast_distance_ms
             });
             if entry.height != master_ref + 1 || !is_due {
                 break;

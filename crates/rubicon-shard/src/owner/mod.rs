@@ -12,7 +12,7 @@ mod limiter;
 use std::{collections::VecDeque, fmt::Display, sync::Arc};
 
 use rubicon_engine::{BuildError, PlanError};
-use rubicon_master::{OVERLOAD_TIMEOUT_MS, OwnerEvent};
+use rubicon_master::{OVERLOAD_TIMEOUT_MS, OwnerEvent, TIMING};
 use rubicon_types::{Header, MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
 pub(crate) use self::limiter::AttemptLimiter;
@@ -26,11 +26,9 @@ use crate::{
     clock_guard::ClockGuard,
     context::Context,
     event::{BatchSummary, FinalTip, Flush},
-    proposal::{MAX_CLOCK_DIFFERENCE_MS, Proposal, ProposalId},
+    proposal::{Proposal, ProposalId},
 };
 
-/// An attempt is given up at the last tick at which verifiers would still accept its proposal.
-const CERTIFICATE_TIMEOUT_MS: u64 = MAX_CLOCK_DIFFERENCE_MS / TICK_MS * TICK_MS;
 const TIMEOUT_REASON: &str = "no_certificate";
 /// After this many timeouts, the owner waits for a master block. Every replica keeps each attempt until its height is final.
 const MAX_TIMEOUTS_PER_MASTER_BLOCK: u32 = 3;
@@ -332,6 +330,6 @@ fn poll_certificate_timeout<B>(context: &mut Context<B>, chain_time_ms: u64) -> 
     let master = &context.master;
     let are_verifiers_slow =
         master.time_ms > chain_time_ms && master.has_many_late_shards(context.now.chain_ms);
-    context.poll_chain_time(chain_time_ms + CERTIFICATE_TIMEOUT_MS)
+    context.poll_chain_time(chain_time_ms + TIMING.attempt_timeout_ms)
         && (!are_verifiers_slow || context.poll_chain_time(chain_time_ms + OVERLOAD_TIMEOUT_MS))
 }

@@ -93,6 +93,30 @@ fn silent_leader_delays_no_payment_beyond_1700_ms() {
 }
 
 #[test]
+fn failover_takes_no_longer_if_the_leader_fails_with_the_owner() {
+    for seed in 1..=4 {
+        let [alone_ms, together_ms] = [1, 2].map(|lost_count| {
+            let mut gap_ms = 0;
+            run_scenario(seed, ChainParameters::default(), async |cluster| {
+                warm_up(cluster, Traffic::default()).await;
+                let fault = async {
+                    let nodes = [cluster.get_owner(SOURCE), cluster.find_leader().unwrap()];
+                    (cluster.inject_fault(&nodes[..lost_count], Fault::Pause, 5_000)).await;
+                };
+                let owner = [cluster.get_owner(SOURCE)];
+                let (times, period_ms) = record_fault(cluster, &owner, fault, 5_000).await;
+                gap_ms = times.list_gaps(&period_ms).get_percentile_ms(100);
+            });
+            gap_ms
+        });
+        assert!(
+            together_ms <= alone_ms + 100,
+            "seed {seed}: a gap of {together_ms} ms, and of {alone_ms} ms with a running leader"
+        );
+    }
+}
+
+#[test]
 fn loss_of_the_leaders_region_leaves_no_gap_over_3_s() {
     let parameters = ChainParameters {
         shard_count: 5,

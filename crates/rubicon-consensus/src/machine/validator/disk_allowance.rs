@@ -1,18 +1,12 @@
 //! How much slow disks add to the leader timeouts. Probes do not measure them.
 
+use rubicon_master::TIMING;
 use rubicon_types::MonotonicMs;
 
 /// A proposal, a notarize vote and a finalize vote each wait for a sync, which can queue behind another.
 const VOTE_DELAY_FACTOR: u64 = 6;
-/// The ordinary timeouts cover a shorter time from a vote to its certificate.
-const MIN_VOTE_DELAY_MS: u64 = 500;
-const MAX_ALLOWANCE_MS: u64 = 120_000;
-/// The ordinary timeouts cover shorter syncs.
-const MIN_SLOW_SYNC_MS: u64 = 100;
 /// The peers' syncs may be slower than the local ones.
 const SYNC_FACTOR: u64 = 3;
-/// It bounds what one stall of the local disk adds to the replacement of a leader.
-const MAX_STALL_ALLOWANCE_MS: u64 = 3_000;
 
 #[derive(Default)]
 pub(super) struct DiskAllowance {
@@ -30,13 +24,14 @@ impl DiskAllowance {
     /// Covers the delays of a quorum's nullify votes, and the local syncs, which show without any failed
     /// view that all disks are slow.
     pub fn get_allowance_ms(&self) -> u64 {
-        let allowances_ms = (self.syncs_ms).map(|time_ms| match time_ms {
-            MIN_SLOW_SYNC_MS.. => SYNC_FACTOR * time_ms,
-            _ => 0,
-        });
-        let lasting_ms = allowances_ms.into_iter().fold(MAX_ALLOWANCE_MS, u64::min);
+        let allowances_ms = (self.syncs_ms)
+            .map(|time_ms| u64::from(time_ms >= TIMING.min_slow_sync_ms) * SYNC_FACTOR * time_ms);
+        let lasting_ms = allowances_ms
+            .into_iter()
+            .fold(TIMING.max_disk_allowance_ms, u64::min);
         let stall_ms = allowances_ms.into_iter().fold(0, u64::max);
-        (self.peer_allowance_ms.max(lasting_ms)).max(stall_ms.min(MAX_STALL_ALLOWANCE_MS))
+        (self.peer_allowance_ms.max(lasting_ms))
+            .max(stall_ms.min(TIMING.max_disk_stall_allowance_ms))
     }
 
     pub fn record_sync(&mut self, duration_ms: u64) {
@@ -62,9 +57,10 @@ impl DiskAllowance {
     pub fn handle_failed_view(&mut self, now_ms: MonotonicMs) {
         self.vote_delays_ms.rotate_right(1);
         self.vote_delays_ms[0] = self.timed_out_at_ms.map_or(0, |time_ms| now_ms - time_ms);
-        if let Some(delay_ms @ MIN_VOTE_DELAY_MS..) = self.vote_delays_ms.into_iter().min() {
-            self.peer_allowance_ms =
-                (VOTE_DELAY_FACTOR * delay_ms).clamp(self.peer_allowance_ms, MAX_ALLOWANCE_MS);
+        let delay_ms = self.vote_delays_ms.into_iter().min().unwrap_or(0);
+        if delay_ms >= TIMING.min_slow_vote_ms {
+            self.peer_allowance_ms = (VOTE_DELAY_FACTOR * delay_ms)
+                .clamp(self.peer_allowance_ms, TIMING.max_disk_allowance_ms);
         }
     }
 }

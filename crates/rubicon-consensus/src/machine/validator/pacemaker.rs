@@ -6,11 +6,10 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_master::{MasterBlock, TIMING, VoteSubject};
+use rubicon_master::{MasterBlock, RoundTripEstimator, TIMING, VoteSubject};
 use rubicon_types::MonotonicMs;
 
 use super::disk_allowance::DiskAllowance;
-use crate::machine::round_trip::RoundTripEstimator;
 
 const PROPOSAL_ROUND_TRIPS: u64 = 2;
 const NOTARIZATION_ROUND_TRIPS: u64 = 2;

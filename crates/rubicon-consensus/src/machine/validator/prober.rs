@@ -16,7 +16,6 @@ use crate::machine::{
 };
 
 const PROBED_LEADER_COUNT: usize = 6;
-const COMPARISON_INTERVAL_MS: u64 = 1_000;
 /// The probed validators may be further away than a quorum.
 const PROBE_ROUND_TRIPS: u64 = 2;
 
@@ -147,7 +146,7 @@ impl Prober {
         // While the head stands still, it is compared with a peer's. The others may be on a fork
         // whose views are so low that this validator ignores their messages.
         if context.poll_deadline(self.compare_at_ms) {
-            self.compare_at_ms = context.schedule_timeout(COMPARISON_INTERVAL_MS);
+            self.compare_at_ms = context.schedule_timeout(TIMING.head_comparison_interval_ms);
             if self.compared_height.replace(context.get_height()) == self.compared_height {
                 let peer = context.select_peer(None);
                 request_update(context, peer, UpdatePurpose::Comparison);

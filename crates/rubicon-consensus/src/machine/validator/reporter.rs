@@ -11,9 +11,6 @@ use rubicon_types::{NodeId, encode};
 
 use crate::machine::{action::Action, context::Context};
 
-/// The least time between two reports that show no quorum.
-const REPORT_INTERVAL_MS: u64 = 200;
-
 /// The blocks whose quorum has not been reported, by the collator that sent the header.
 #[derive(Default)]
 pub(super) struct Reporter(BTreeMap<(u16, BlockKey), PendingReport>);
@@ -62,7 +59,7 @@ impl Reporter {
             if !is_due {
                 return true;
             }
-            pending.due_at_ms = context.now.chain_ms + REPORT_INTERVAL_MS;
+            pending.due_at_ms = context.now.chain_ms + TIMING.support_report_interval_ms;
             pending.reported_count = Some(count);
             let report = mempool.create_report(&context.members.epoch.config, &block);
             metrics::counter!("rubicon_master_support_reports_total").increment(1);

@@ -1,11 +1,12 @@
 //! The one estimate of the network's delay, from which every timeout takes its allowance.
 
-use rubicon_master::TIMING;
+use crate::TIMING;
 
-/// A validator samples the round trip that completes a quorum, and a follower that to its provider.
+/// A validator samples the round trip that completes a quorum, a follower that to its provider, and a
+/// standby or a verifier that to the owner.
 /// A sample includes the peer's CPU load.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct RoundTripEstimator {
+pub struct RoundTripEstimator {
     estimate_ms: Option<u64>,
 }
 
@@ -16,6 +17,7 @@ impl RoundTripEstimator {
         self.estimate_ms = Some(round_trip_ms.max(decayed_ms));
     }
 
+    /// Whether any round trip has been measured.
     pub fn has_sample(self) -> bool {
         self.estimate_ms.is_some()
     }
