@@ -57,8 +57,11 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Consensus vote routing](consensus-vote-routing.md) | Votes to the leader, and leader timeouts |
 | [Early master_ref](early-master-ref.md) | Naming a master height before it is final |
 | [Cumulative votes](cumulative-votes.md) | Tick votes in place of standalone certificates and the inclusion duty |
+| [Review of cumulative votes](review-of-cumulative-votes.md) | The second reading of their safety argument |
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
 | [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
+| [Leader schedule](leader-schedule.md) | One view per leader, and which validators do not lead |
+| [Optimistic proposal](optimistic-proposal.md) | Why a leader still waits for the tick votes |
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |

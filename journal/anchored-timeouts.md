@@ -47,7 +47,7 @@ Owners did not yet name a `master_ref` early, so the world's payments still take
 
 The leader was not in the lost site in these runs, so the gaps are those of the owners' failovers.
 
-**Terms stay at 32 views.** One view gains nothing in any run. Each slow validator then leads its share of the ticks, where it now resigns after one, and a lost site almost surely has one of the next few leaders.
+**Terms stayed at 32 views,** until [runs under load](leader-schedule.md) showed otherwise. One view gains nothing in any run. Each slow validator then leads its share of the ticks, where it now resigns after one, and a lost site almost surely has one of the next few leaders.
 The wrong guess was that a lost site would make short terms costly throughout: a suspected leader's view is nullified in the idle part of the tick, so no schedule that excludes it is needed.
 
 What one view would buy is that a leader omits a shard for one block only (known-22), which would let the inclusion duty go. It needs slow validators to decline to lead first.

@@ -10,3 +10,4 @@ No block or answer is wrong.
 
 **Test.** None fails. The seed passes since site collectors changed the messages, which proves no fix. `bare_quorum_starts_the_master_chain_within_five_seconds` scripts the trigger for every pair of paused validators.
 With [anchored timeouts](anchored-timeouts.md) the master chain starts within 2.7 s in each, and the paused collator's shard 4.5 s later. That script has not run against 0.6.0.
+It still passes with [a new leader in every view](leader-schedule.md), where a failed probe also ends the wait for the current leader.
