@@ -35,6 +35,8 @@ The link is shaped with `tc`. The 228 MB need 1.82 s at 1 Gbit/s.
 | A provider's extra anonymous memory | Up to 420 MiB | Up to 24 MiB |
 | Two shards of 100,000 accounts at 1.5 Mbit/s, until ready | Not run; 0.6.0 did not finish in 150 s | 69 s, of which the link needs 61 |
 
+Behind 250 kB/s, one download in about 25 used to take over 40 s. Now 60 of 60 downloads of 3.4 MB took 14.6 to 15.3 s, of which the link needs 13.7.
+
 The second column also has the new state layout, so the gain is that of both. In the simulation, a needed verifier resumes past two silent providers in 2.4 s; it took 3.2 to 4.0, with a probe before each download.
 
 ## Short outages of large shards
@@ -45,7 +47,10 @@ Change files hold those records for at least one snapshot's worth of bytes, whic
 They are applied one by one with a root check, not by the faster replay, which loses the state on an error. The result is then saved as a snapshot, because a change file needs each block's master height, and the parent hashes do not prove those.
 That delays readiness, but not voting.
 
+In one run with two shards of 2 million accounts at 8,000 payments/s, on the same busy machine, a verifier that had been paused for 47 s was synced 0.7 and 2.7 s after it resumed.
+
 ## What remains
 
 - A replica keeps its old state until the new one is complete. That is 29 bytes per account for one or two shards, so over 256 MiB from 9 million accounts in a shard. Dropping it first needs a way back to the disk's state when a download fails.
+- A needed verifier behind three times its steady traffic now catches up 27 s of blocks in 29 s, without a duplicate response, while the owners' repeated proposals take half of its link. Those proposals then keep the shard stalled, so that known issue stays.
 - The effect of a download on others' latency has not been measured on real links.

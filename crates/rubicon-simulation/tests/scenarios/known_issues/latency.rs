@@ -52,7 +52,7 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
     }
 }
 
-/// history-3: while the load continues, a verifier fills its link without catching up.
+/// history-3: the verifier catches up, but the owners then keep proposing more than its link carries.
 #[test]
 #[should_panic(expected = "behind a slow link, a needed verifier stalls its shard for over")]
 fn needed_verifier_catches_up_over_a_slow_link() {
