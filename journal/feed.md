@@ -15,7 +15,7 @@ The price: a feed of one account reads its whole shard, and the relay needs the 
 
 **Order.** A round covers the blocks up to one verified master state, so a stalled shard delays nothing, and no proof that a master block has no further header is needed. Headers are merged first, and only busy blocks are loaded.
 
-**References.** A credit names its source block. That block either executed the payment, or forwarded a message that names an earlier one. So each block leaves a small table from payment id to reference or earlier block, and no lookup by id is needed.
+**References.** A credit names its source block. That block either executed the payment, or forwarded a message that names an earlier one. So each block leaves a small table from payment id to reference or earlier block. A source block that is not cached and has at most 16 of a block's payments is replaced by lookups by id.
 
 **Cursors.** A vector of heights would tie a cursor to its account set. A scalar position needs a search on each resume: exponential from the tip, so a recent cursor costs two or three headers per shard.
 
@@ -27,3 +27,22 @@ A relay that stores its cursor after a delivery has a hole: it dies after the re
 Two stored cursors do not close it: the newer one can retract below the older one, which then skips entries. `retry_cursor` has the position before the page and the hashes after it, and is stored first.
 
 **Webhooks** carry many entries and are sent one at a time. One entry per request, in order per account, would give a busy merchant 20 entries/s at a round trip of 50 ms.
+
+A message's id was first a hash of its body and the newest recovery. But a page of the dropped branch can be sent after the relay has learned of the recovery. Its kept entries
+would then return after the retraction under the same id, and a receiver would ignore them. Ids are now random.
+
+## Speed
+
+The method is in `docs/feed.md`. Each column had its own chain, with the same workload, at a load average of 50 to 115, so only large differences and CPU times count.
+The three changes were measured together, but each row is mostly one's.
+
+| Reader | Before, two runs | After | Cause and change |
+|---|---|---|---|
+| HTTP, all accounts | 109,000 and 127,000/s | 205,000, 251,000 and 545,000/s | One task encoded JSON, at 7 µs per entry. Four pages are now encoded at a time |
+| One account: collators' CPU | 6.3 and 10.3 s | 1.9 s | Its credits' source blocks were most of the chain. It now looks up payments by id |
+| PostgreSQL: collators' CPU per entry | 38 and 92 µs | 16 µs | A slow consumer paused each export of headers, whose whole range was then sent again. Headers now come in batches of 64 |
+| Webhook | 53,000 and 73,000/s | 108,000/s | Encoding now overlaps delivery. Bodies of 2 MB gave no more |
+| PostgreSQL | 14,000 and 22,000/s | 22,000/s | Unchanged. In `psql`, a row takes 10 µs to parse, 8 to store and 14 for three indexes |
+
+**The target, the indexer's 400,000 payments/s, is not shown.** That is 800,000 entries/s. What stands in the way: JSON, where gRPC is unmeasured; an indexer's two concurrent exports, each of which loads its parent and its
+source blocks again; and one connection per PostgreSQL receiver, where a binary `COPY` would save at most a third. A release build on a quiet machine is unmeasured.

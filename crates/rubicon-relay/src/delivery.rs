@@ -3,19 +3,33 @@
 use std::{convert::Infallible, time::Duration};
 
 use anyhow::{Context, Result};
-use rubicon_client::{AccountSet, Bytes, Client, FeedRequest, get_unix_time_ms, proto::FeedPage};
-use tokio::{sync::watch, time::sleep};
+use futures::StreamExt;
+use rubicon_client::{
+    AccountSet, Bytes, Client, ClientError, FeedRequest, get_unix_time_ms, proto::FeedPage,
+};
+use tokio::{sync::watch, task::spawn_blocking, time::sleep};
+
+use crate::entry_arrays::{EntryArray, encode_arrays};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The pages that are encoded while one is delivered.
+const MAX_CONCURRENT_ENCODINGS: usize = 4;
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a receiver's pages and cursor go.
 pub(crate) trait Sink: Send + 'static {
     /// Returns the stored cursor, which is empty for a new receiver.
     fn load_cursor(&mut self) -> impl Future<Output = Result<Bytes>> + Send;
-    /// Delivers `page`. Even after a crash, the stored cursor must cover what the receiver has got.
-    fn deliver_page(&mut self, page: FeedPage) -> impl Future<Output = Result<()>> + Send;
+    /// The size up to which entries share a JSON array.
+    fn get_max_array_bytes(&self) -> usize;
+    /// Delivers `page`, whose entries are in `arrays`. Even after a crash, the stored cursor must cover
+    /// what the receiver has got.
+    fn deliver_page(
+        &mut self,
+        page: FeedPage,
+        arrays: Vec<EntryArray>,
+    ) -> impl Future<Output = Result<()>> + Send;
 }
 
 /// Reports a receiver's failures, and waits longer after each consecutive one.
@@ -94,19 +108,28 @@ impl Delivery {
         let receiver = &self.name;
         let entry_count =
             metrics::counter!("rubicon_relay_entries_total", "receiver" => receiver.clone());
-        let mut pages = self.client.watch_feed(FeedRequest {
+        let pages = self.client.watch_feed(FeedRequest {
             accounts: self.accounts.clone(),
             cursor: sink.load_cursor().await?,
             from_time_ms: self.from_time_ms,
         });
+        let max_bytes = sink.get_max_array_bytes();
+        let encode_page = |page: Result<FeedPage, ClientError>| {
+            spawn_blocking(move || {
+                let mut page = page.context("the feed has stopped")?;
+                let entries = std::mem::take(&mut page.entries);
+                anyhow::Ok((page, encode_arrays(&entries, max_bytes)?, entries.len()))
+            })
+        };
+        let mut pages = (pages.into_stream().map(encode_page)).buffered(MAX_CONCURRENT_ENCODINGS);
         loop {
-            let page = (pages.recv().await.context("the feed has stopped")?)
-                .context("the feed has ended")?;
+            let (page, arrays, page_length) =
+                pages.next().await.context("the feed has ended")???;
             if let Some(master_height) = page.retract_above_master_height {
                 tracing::warn!(receiver, master_height, "retracting the entries above");
             }
-            let (page_length, time_ms) = (page.entries.len(), page.complete_before_ms);
-            sink.deliver_page(page).await?;
+            let time_ms = page.complete_before_ms;
+            sink.deliver_page(page, arrays).await?;
             if *page_count == 0 {
                 tracing::info!(receiver, complete_before_ms = time_ms, "delivering");
             }

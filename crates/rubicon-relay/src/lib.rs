@@ -5,6 +5,7 @@
 
 mod config;
 mod delivery;
+mod entry_arrays;
 mod postgres;
 mod webhook;
 
@@ -31,7 +32,7 @@ pub async fn run_relay(client: Client, config: RelayConfig) -> Result<()> {
         match receiver.sink {
             SinkConfig::Webhook(webhook) => {
                 let cursor_path = config.state_directory.join(format!("{name}.cursor"));
-                let sink = webhook::WebhookSink::new(&delivery, webhook, cursor_path);
+                let sink = webhook::WebhookSink::new(&name, webhook, cursor_path);
                 tasks.spawn(delivery.run_forever(sink.with_context(describe_receiver)?))
             }
             SinkConfig::Postgres(postgres) => {

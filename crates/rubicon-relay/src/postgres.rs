@@ -3,16 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use rubicon_client::{Bytes, json::EntryJson, proto::FeedPage};
+use rubicon_client::{Bytes, proto::FeedPage};
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs};
-use tokio::{
-    task::{JoinSet, spawn_blocking},
-    time::timeout,
-};
+use tokio::{task::JoinSet, time::timeout};
 use tokio_postgres::{Client, Config, types::Type};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::delivery::Sink;
+use crate::{delivery::Sink, entry_arrays::EntryArray};
 
 /// How long a connection attempt or a page may take.
 const OPERATION_TIMEOUT: Duration = Duration::from_secs(60);
@@ -98,11 +95,12 @@ impl PostgresConfig {
 }
 
 impl Session {
-    async fn store_page(&mut self, config: &PostgresConfig, page: FeedPage) -> Result<()> {
-        let has_entries = !page.entries.is_empty();
-        let entries_json = spawn_blocking(move || {
-            serde_json::to_string(&Vec::from_iter(page.entries.iter().map(EntryJson::from)))
-        });
+    async fn store_page(
+        &mut self,
+        config: &PostgresConfig,
+        page: FeedPage,
+        arrays: &[EntryArray],
+    ) -> Result<()> {
         let transaction = self.client.transaction().await?;
         let (next_cursor, time_ms) = (
             &page.next_cursor[..],
@@ -123,9 +121,9 @@ impl Session {
             let statement = config.expand_sql(RETRACT_SQL);
             (transaction.execute(&statement, &[&i64::try_from(master_height)?])).await?;
         }
-        if has_entries {
-            let (statement, json) = (config.expand_sql(INSERT_SQL), entries_json.await??);
-            (transaction.query_typed(&statement, &[(&json, Type::TEXT)])).await?;
+        for EntryArray { json, .. } in arrays {
+            let statement = config.expand_sql(INSERT_SQL);
+            (transaction.query_typed(&statement, &[(json, Type::TEXT)])).await?;
         }
         transaction.commit().await?;
         self.cursor = page.next_cursor;
@@ -142,13 +140,17 @@ impl Sink for PostgresSink {
         Ok(self.session.insert(session).cursor.clone())
     }
 
-    async fn deliver_page(&mut self, page: FeedPage) -> Result<()> {
+    fn get_max_array_bytes(&self) -> usize {
+        usize::MAX
+    }
+
+    async fn deliver_page(&mut self, page: FeedPage, arrays: Vec<EntryArray>) -> Result<()> {
         let mut session = self.session.take().context("PostgreSQL is not connected")?;
         let duration = match page.retract_above_master_height {
             Some(_) => RETRACTION_TIMEOUT,
             None => OPERATION_TIMEOUT,
         };
-        (timeout(duration, session.store_page(&self.config, page)).await)
+        (timeout(duration, session.store_page(&self.config, page, &arrays)).await)
             .with_context(|| format!("PostgreSQL did not store a page within {duration:?}"))?
             .context("cannot store a page in PostgreSQL")?;
         self.session = Some(session);
@@ -158,6 +160,7 @@ impl Sink for PostgresSink {
 
 #[cfg(test)]
 mod tests {
+    use rubicon_client::json::EntryJson;
     use utoipa::PartialSchema;
 
     use super::*;

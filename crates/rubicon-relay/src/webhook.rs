@@ -15,15 +15,13 @@ use reqwest::{
     header::{CONTENT_TYPE, RETRY_AFTER},
     redirect::Policy,
 };
-use rubicon_client::{
-    Bytes, Client, Hash, get_unix_time_ms,
-    json::EntryJson,
-    proto::{FeedPage, LedgerEntry},
-    statement_text::format_time,
-};
+use rubicon_client::{Bytes, get_unix_time_ms, proto::FeedPage, statement_text::format_time};
 use tokio::task::spawn_blocking;
 
-use crate::delivery::{Delivery, Retries, Sink};
+use crate::{
+    delivery::{Retries, Sink},
+    entry_arrays::EntryArray,
+};
 
 const SECRET_PREFIX: &str = "whsec_";
 const MIN_SECRET_BYTES: usize = 24;
@@ -69,33 +67,7 @@ fn encode_body(event_type: &str, time_ms: u64, data: &str) -> Bytes {
     format!(r#"{{"type":"{event_type}","timestamp":"{timestamp}","data":{data}}}"#).into()
 }
 
-/// Divides `entries` among bodies of up to `max_body_bytes`. A larger entry gets a body of its own.
-fn encode_entries(entries: &[LedgerEntry], max_body_bytes: usize) -> Result<Vec<Bytes>> {
-    let (mut bodies, mut list, mut time_ms) = (Vec::new(), String::new(), 0);
-    let finish_body = |list: String, time_ms| {
-        encode_body(
-            "entries.added",
-            time_ms,
-            &format!(r#"{{"entries":[{list}]}}"#),
-        )
-    };
-    for entry in entries {
-        let json = serde_json::to_string(&EntryJson::from(entry))?;
-        if !list.is_empty() {
-            match ENVELOPE_BYTES + list.len() + json.len() > max_body_bytes {
-                true => bodies.push(finish_body(std::mem::take(&mut list), time_ms)),
-                false => list.push(','),
-            }
-        }
-        list.push_str(&json);
-        time_ms = entry.chain_time_ms;
-    }
-    bodies.extend((!list.is_empty()).then(|| finish_body(list, time_ms)));
-    Ok(bodies)
-}
-
 pub(crate) struct WebhookSink {
-    client: Client,
     name: String,
     config: WebhookConfig,
     http: reqwest::Client,
@@ -105,7 +77,7 @@ pub(crate) struct WebhookSink {
 }
 
 impl WebhookSink {
-    pub fn new(delivery: &Delivery, config: WebhookConfig, cursor_path: PathBuf) -> Result<Self> {
+    pub fn new(name: &str, config: WebhookConfig, cursor_path: PathBuf) -> Result<Self> {
         let lock_path = cursor_path.with_extension("lock");
         let lock = (fs::create_dir_all(lock_path.parent().unwrap_or(&lock_path)))
             .and_then(|()| File::create(&lock_path))
@@ -119,8 +91,7 @@ impl WebhookSink {
             .redirect(Policy::none())
             .user_agent(concat!("rubicon-relay/", env!("CARGO_PKG_VERSION")));
         Ok(Self {
-            client: delivery.client.clone(),
-            name: delivery.name.clone(),
+            name: name.to_owned(),
             config,
             http: http.build()?,
             cursor_path,
@@ -130,10 +101,8 @@ impl WebhookSink {
 
     /// Repeats the message until the receiver accepts it.
     async fn send_message(&self, body: Bytes) {
-        // Entries that are sent again after a retraction must not look like a repeated message.
-        let epoch_id = self.client.verifier().finality().latest_restart_epoch().id;
-        let hash = Hash::of_value("rubicon/webhook", &(epoch_id, &self.name, &body[..]));
-        let id = format!("msg_{}", hex::encode(&hash.0[..16]));
+        // With a hash of the body, entries that return after a retraction would look like a repeated message.
+        let id = format!("msg_{:032x}", rand::random::<u128>());
         let mut retries = Retries::new(&self.name);
         while let Err((error, min_delay)) = self.post_message(&id, body.clone()).await {
             retries.wait_after_failure(&error, min_delay).await;
@@ -185,50 +154,28 @@ impl Sink for WebhookSink {
         Ok(cursor.with_context(describe_file)?.into())
     }
 
+    fn get_max_array_bytes(&self) -> usize {
+        self.config.max_body_bytes.saturating_sub(ENVELOPE_BYTES)
+    }
+
     /// The cursor is stored first, so that a recovery retracts even a page that a crash interrupted.
     /// It resumes before the page, which the next page's cursor acknowledges.
-    async fn deliver_page(&mut self, page: FeedPage) -> Result<()> {
-        let (path, max_body_bytes) = (self.cursor_path.clone(), self.config.max_body_bytes);
+    async fn deliver_page(&mut self, page: FeedPage, arrays: Vec<EntryArray>) -> Result<()> {
+        let path = self.cursor_path.clone();
         let cursor = hex::encode(&page.retry_cursor);
         let store_cursor = spawn_blocking(move || {
             rubicon_api::write_atomically(&path, |file| writeln!(file, "{cursor}"))
                 .with_context(|| format!("cannot write {}", path.display()))
         });
-        let bodies = spawn_blocking(move || encode_entries(&page.entries, max_body_bytes));
         store_cursor.await??;
         if let Some(master_height) = page.retract_above_master_height {
             let data = format!(r#"{{"above_master_height":{master_height}}}"#);
             (self.send_message(encode_body("entries.retracted", get_unix_time_ms(), &data))).await;
         }
-        for body in bodies.await?? {
-            self.send_message(body).await;
+        for EntryArray { json, time_ms } in arrays {
+            let data = format!(r#"{{"entries":{json}}}"#);
+            (self.send_message(encode_body("entries.added", time_ms, &data))).await;
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::Value;
-
-    use super::*;
-
-    #[test]
-    fn bodies_keep_the_order_and_the_size_limit() {
-        let create_entry = |height| LedgerEntry {
-            height,
-            ..LedgerEntry::default()
-        };
-        let entries = Vec::from_iter((0..50).map(create_entry));
-        for (max_body_bytes, expected_count) in [(0, 50..51), (2000, 5..10), (1 << 20, 1..2)] {
-            let bodies = encode_entries(&entries, max_body_bytes).unwrap();
-            assert!(expected_count.contains(&bodies.len()), "{}", bodies.len());
-            let heights = bodies.iter().flat_map(|body| {
-                assert!(body.len() <= max_body_bytes || max_body_bytes == 0);
-                let message: Value = serde_json::from_slice(body).unwrap();
-                message["data"]["entries"].as_array().unwrap().clone()
-            });
-            assert!(heights.map(|entry| entry["height"].clone()).eq(0..50));
-        }
     }
 }

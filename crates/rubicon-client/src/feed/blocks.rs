@@ -3,10 +3,11 @@
 use std::{
     collections::{BTreeMap, HashMap},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use rubicon_api::{
     entry_id::BlockIdentity,
     executed_entry::{ExecutedTransfer, get_charge},
@@ -16,6 +17,7 @@ use rubicon_types::{
     Address, BlockTrace, DecodeError, Hash, QueueKey, ShardId, TraceEvent, TracedMessage,
     TracedSource,
 };
+use tokio::time::timeout;
 
 use super::{
     AccountSet,
@@ -25,13 +27,18 @@ use super::{
 use crate::{
     Client, ClientError, Code,
     evidence::HeaderEvidence,
-    proto::{EntryKind, LedgerEntry},
+    proto::{EntryKind, LedgerEntry, PaymentLocator, payment_locator::Hint},
+    status::Lookup,
 };
 
 const MAX_BLOCK_CACHE_BYTES: usize = 256 << 20;
 const MAX_ORIGIN_CACHE_BYTES: usize = 256 << 20;
 /// The source blocks that are loaded at the same time for one block.
 const MAX_CONCURRENT_SOURCES: usize = 4;
+/// Up to this many payments are looked up by id, which costs less than their source block.
+const MAX_LOOKUPS_PER_SOURCE: usize = 16;
+/// After this time, the source block is loaded instead.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A block's shard and height.
 type BlockName = (ShardId, u64);
@@ -99,6 +106,27 @@ async fn run_blocking<T: Send + 'static>(
         .map_err(ClientError::from_response)
 }
 
+/// Returns `None` unless every payment of `group` is found in `shard`. Its id proves its reference.
+async fn look_up_origins(
+    client: &Client,
+    shard: ShardId,
+    group: &[MissingReference],
+) -> Option<Origins> {
+    let look_up = |&(_, id): &MissingReference| async move {
+        let locator = PaymentLocator {
+            hint: Some(Hint::Shard(shard.0.into())),
+            ..PaymentLocator::from_id(&id, None)
+        };
+        let Ok(Lookup::Decided(decision)) = client.look_up_payment(&locator).await else {
+            return Err(());
+        };
+        let reference = Bytes::copy_from_slice(decision.payment.reference());
+        Ok((id, Origin::Reference(reference)))
+    };
+    let lookups = timeout(LOOKUP_TIMEOUT, try_join_all(group.iter().map(look_up)));
+    Some(lookups.await.ok()?.ok()?.into_iter().collect())
+}
+
 impl BlockStore {
     /// The entries of `accounts` in the block of `evidence`, in execution order.
     pub(super) async fn list_entries(
@@ -123,7 +151,15 @@ impl BlockStore {
         // Each pass follows one hop back, and a verified block names only earlier ones.
         while !missing.is_empty() {
             let load_origins = |(name, group): (BlockName, Vec<MissingReference>)| async move {
-                Ok::<_, ClientError>((self.load_origins(client, (epoch, name)).await?, group))
+                let key = (epoch, name);
+                if group.len() <= MAX_LOOKUPS_PER_SOURCE
+                    && !self.origins.contains_key(&key)
+                    && !self.blocks.contains_key(&key)
+                    && let Some(origins) = look_up_origins(client, name.0, &group).await
+                {
+                    return Ok((Arc::new(origins), group));
+                }
+                Ok::<_, ClientError>((self.load_origins(client, key).await?, group))
             };
             let mut sources = (stream::iter(std::mem::take(&mut missing)).map(load_origins))
                 .buffer_unordered(MAX_CONCURRENT_SOURCES);

@@ -53,6 +53,11 @@ impl<K: Copy + Eq + Hash, V> Cache<K, V> {
         cell.get_or_try_init(initialize).await.cloned()
     }
 
+    /// Whether `key` has been requested, and is not evicted.
+    pub fn contains_key(&self, key: &K) -> bool {
+        self.lock_state().cells.contains_key(key)
+    }
+
     /// Adds `value`, unless `key` has one or is being loaded.
     pub fn insert(&self, key: K, value: Arc<V>, byte_count: usize) {
         let _ = (self.charge_cell(key, byte_count.max(MIN_VALUE_BYTES))).set(value);

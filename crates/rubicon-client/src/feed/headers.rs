@@ -1,8 +1,11 @@
 //! Lists the final headers of a feed's shards, in the feed's order and without gaps.
 
+use std::collections::VecDeque;
+
 use futures::future::try_join_all;
 use rubicon_master::MasterState;
 use rubicon_types::{Hash, ShardId, ShardSet};
+use tokio::task::JoinSet;
 
 use super::cursor::{Cursor, Position};
 use crate::{
@@ -12,6 +15,12 @@ use crate::{
     proto::{ExportBlocksRequest, ExportedBlock},
     routing::StateWatch,
 };
+
+/// A server sends an export far ahead, and all of that again whenever a slow consumer has paused it.
+/// So headers are read in batches that end by themselves.
+const MAX_BATCH_HEADERS: u64 = 64;
+
+type HeaderBatch = VecDeque<Result<HeaderEvidence, ClientError>>;
 
 /// Exports the blocks of `shard` from `from_height` to `to_height`, with their proofs.
 pub(super) fn export_range(
@@ -74,15 +83,35 @@ async fn search_previous_block(
     previous
 }
 
+/// Reads the headers from `from_height` to `to_height`. An error follows those before it.
+async fn fetch_headers(client: Client, shard: ShardId, heights: (u64, u64)) -> HeaderBatch {
+    let (mut blocks, mut batch) = (
+        export_range(&client, shard, heights, true),
+        HeaderBatch::new(),
+    );
+    for _ in heights.0..=heights.1 {
+        let block = receive_block(&mut blocks).await;
+        batch.push_back(block.and_then(|block| decode_header_evidence(&block)));
+        if batch.back().is_some_and(Result::is_err) {
+            break;
+        }
+    }
+    batch
+}
+
 struct ShardReader {
     shard: ShardId,
     /// The last header that was read, with its hash unless it is the genesis's.
     height: u64,
     hash: Option<Hash>,
-    /// The height at which the current round ends, and the export that reaches it.
-    round: Option<(u64, Subscription<ExportedBlock>)>,
     /// That header, until it is returned.
     head: Option<HeaderEvidence>,
+    /// The headers after it, and the task that fetches the next ones, up to `requested_height`.
+    batch: HeaderBatch,
+    next_batch: JoinSet<HeaderBatch>,
+    requested_height: u64,
+    /// The height at which the current round ends.
+    end_height: u64,
 }
 
 impl ShardReader {
@@ -106,22 +135,50 @@ impl ShardReader {
             outcome => outcome,
         }?;
         let header = previous.map(|block| block.header);
+        let height = header.as_ref().map_or(0, |header| header.height);
         let reader = Self {
             shard,
-            height: header.as_ref().map_or(0, |header| header.height),
+            height,
             hash: header.as_ref().map(|header| header.hash()),
-            round: None,
             head: None,
+            batch: HeaderBatch::new(),
+            next_batch: JoinSet::new(),
+            requested_height: height,
+            end_height: height,
         };
         Ok((reader, header.map_or(0, |header| header.chain_time_ms)))
     }
 
-    async fn fill_head(&mut self) -> Result<(), ClientError> {
-        self.round.take_if(|(end, _)| *end == self.height);
-        let Some((_, blocks)) = self.round.as_mut().filter(|_| self.head.is_none()) else {
+    fn request_batch(&mut self, client: &Client) {
+        let to_height = self
+            .end_height
+            .min(self.requested_height + MAX_BATCH_HEADERS);
+        if self.requested_height < to_height {
+            let heights = (self.requested_height + 1, to_height);
+            (self.next_batch).spawn(fetch_headers(client.clone(), self.shard, heights));
+            self.requested_height = to_height;
+        }
+    }
+
+    fn is_finished(&self) -> bool {
+        self.head.is_none() && self.height == self.end_height
+    }
+
+    async fn fill_head(&mut self, client: &Client) -> Result<(), ClientError> {
+        if self.head.is_some() || self.is_finished() {
             return Ok(());
-        };
-        let block = decode_header_evidence(&receive_block(blocks).await?)?;
+        }
+        if self.batch.is_empty() {
+            let batch = self
+                .next_batch
+                .join_next()
+                .await
+                .expect("a batch was requested");
+            self.batch =
+                batch.map_err(|error| ClientError::new(Code::Internal, error.to_string()))?;
+            self.request_batch(client);
+        }
+        let block = self.batch.pop_front().expect("no batch is empty")?;
         let parent_hash = self.hash.replace(block.header.hash());
         if parent_hash.is_some_and(|hash| hash != block.header.parent_hash) {
             return Err(describe_other_branch());
@@ -165,18 +222,13 @@ impl HeaderMerger {
     pub async fn read_header(&mut self) -> Result<(HeaderEvidence, bool), ClientError> {
         loop {
             for reader in &mut self.shards {
-                reader.fill_head().await?;
+                reader.fill_head(&self.client).await?;
             }
             let heads = self.shards.iter_mut().map(|reader| &mut reader.head);
             let first = (heads.filter(|head| head.is_some()))
                 .min_by_key(|head| head.as_ref().map(Position::after_block));
             if let Some(block) = first.and_then(Option::take) {
-                let is_finished =
-                    |reader: &ShardReader| reader.head.is_none() && reader.round.is_none();
-                for reader in &mut self.shards {
-                    reader.round.take_if(|(end, _)| *end == reader.height);
-                }
-                return Ok((block, self.shards.iter().all(is_finished)));
+                return Ok((block, self.shards.iter().all(ShardReader::is_finished)));
             }
             self.start_round().await;
         }
@@ -186,10 +238,8 @@ impl HeaderMerger {
         let state = self.states.receive_state().await;
         for reader in &mut self.shards {
             let end = state.shards[reader.shard.index()].header.height;
-            if reader.height < end {
-                let heights = (reader.height + 1, end);
-                reader.round = Some((end, export_range(&self.client, reader.shard, heights, true)));
-            }
+            reader.end_height = reader.end_height.max(end);
+            reader.request_batch(&self.client);
         }
     }
 }

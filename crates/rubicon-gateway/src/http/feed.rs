@@ -1,7 +1,5 @@
 //! The feed, as JSON Lines.
 
-use std::convert::Infallible;
-
 use axum::{
     body::{Body, Bytes},
     extract::{FromRequest, Request, State},
@@ -9,10 +7,13 @@ use axum::{
     response::IntoResponse,
 };
 use futures::{StreamExt, TryStreamExt, stream};
-use rubicon_client::{ClientError, Code, FeedRequest, MAX_FEED_ACCOUNTS, json::FeedPageJson};
+use rubicon_client::{
+    ClientError, Code, FeedRequest, MAX_FEED_ACCOUNTS, json::FeedPageJson, proto::FeedPage,
+};
 use rubicon_listener::ReadAccess;
 use rubicon_types::Address;
 use serde::Deserialize;
+use tokio::task::spawn_blocking;
 use utoipa::ToSchema;
 
 use super::{ApiError, UNBUFFERED_HEADER, chain::encode_line, statements::parse_hex};
@@ -20,6 +21,9 @@ use crate::{Gateway, feed::select_accounts};
 
 /// Room for the largest set, with white space.
 pub(super) const MAX_BODY_BYTES: usize = MAX_FEED_ACCOUNTS * 80;
+
+/// Encoding a page takes longer than verifying its entries.
+const MAX_CONCURRENT_ENCODINGS: usize = 4;
 
 /// Selects the entries of a feed.
 #[derive(Default, Deserialize, ToSchema)]
@@ -58,17 +62,19 @@ pub(super) async fn watch_feed(
     let access = ReadAccess::authenticate_caller()?;
     let body = Bytes::from_request(request, &()).await;
     let body = body.map_err(|rejection| ApiError::from_invalid_request(rejection.body_text()))?;
-    let request = (tokio::task::spawn_blocking(move || parse_request(&body)).await)
+    let request = (spawn_blocking(move || parse_request(&body)).await)
         .map_err(|error| ClientError::new(Code::Internal, error.to_string()))??;
     let mut pages = gateway.open_feed(request, access)?;
     // A bad cursor can still set the status code.
     let first_page = pages.try_next().await?;
-    let lines = (stream::iter(first_page.map(Ok)).chain(pages)).map(|page| {
-        Ok::<_, Infallible>(match page {
+    let encode_page = |page: Result<FeedPage, ClientError>| {
+        spawn_blocking(move || match page {
             Ok(page) => encode_line(&FeedPageJson::from(&page)),
             Err(error) => encode_line(&ApiError::from(error)),
         })
-    });
+    };
+    let pages = stream::iter(first_page.map(Ok)).chain(pages);
+    let lines = pages.map(encode_page).buffered(MAX_CONCURRENT_ENCODINGS);
     Ok((
         [(CONTENT_TYPE, "application/jsonl")],
         [UNBUFFERED_HEADER],

@@ -133,7 +133,7 @@ fn feed_has_every_statement_and_resumes_from_each_cursor() {
         accounts[0],
         u64::MAX / 2
     );
-    devnet.run_failing_client(&too_much, "the balance is below");
+    devnet.run_failing_client(&too_much, "not paid");
     run_as(
         4,
         &format!("pay --to {} --amount 80 --reference last", accounts[1]),
@@ -158,6 +158,8 @@ fn feed_has_every_statement_and_resumes_from_each_cursor() {
     let kinds = BTreeSet::from_iter(entries.iter().map(|entry| entry["kind"].as_str().unwrap()));
     assert!(kinds.is_superset(&["bounce", "credit", "debit", "forward", "mint"].into()));
 
+    assert!((entries.iter()).any(|entry| entry["outcome"] == "insufficient_funds"));
+
     assert!(pages.len() > 3);
     std::thread::scope(|scope| {
         for (index, page) in pages.iter().enumerate() {
@@ -168,10 +170,13 @@ fn feed_has_every_statement_and_resumes_from_each_cursor() {
             }
         }
     });
-    let request = json!({"accounts": [accounts[2]], "from_time_ms": middle_time_ms});
-    let mut expected = select_account(&entries, &accounts[2]);
-    expected.retain(|entry| entry["chain_time_ms"].as_u64() >= Some(middle_time_ms));
-    assert_eq!(list_entries(&read_pages(url, &request)), expected);
+    // These look up a credit's reference by id, and follow a forward to its source.
+    for account in &accounts[1..3] {
+        let request = json!({"accounts": [account], "from_time_ms": middle_time_ms});
+        let mut expected = select_account(&entries, account);
+        expected.retain(|entry| entry["chain_time_ms"].as_u64() >= Some(middle_time_ms));
+        assert_eq!(list_entries(&read_pages(url, &request)), expected);
+    }
 
     for (request, expected) in [
         (json!({}), "accounts has 0 addresses"),
