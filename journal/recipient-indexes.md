@@ -34,6 +34,7 @@ that misses the 20 ms for that reason is passed over, and the batch has addresse
 
 By count, 2.7 of them were the addresses in queries. So a query now has the shard, the key of the committed index and 4 bytes of a salted hash: 9 bytes instead of 32.
 Without the salt, anyone could pay an address that matches another account, and make every verifier fetch the batch.
+With those queries it received **84.5 bytes**, in one such run with 8 shards and a development build. Neither figure has been measured with relays.
 
 ## Numbers in bits
 
