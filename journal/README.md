@@ -18,7 +18,9 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Building in pieces](building-in-pieces.md) | An order of messages that lets a block be built in pieces |
 | [Incremental builds](incremental-builds.md) | Executing a block as its inputs arrive |
 | [Saved states](saved-states.md) | Change files, the address file, and chunks in the archive |
-| [State tree](state-tree.md) | The layout of the accounts' Merkle tree |
+| [State tree](state-tree.md) | The accounts' Merkle tree up to 0.6.0 |
+| [State layout](state-layout.md) | Columns and a committed index, in 30 bytes per account |
+| [A flatter engine](flat-engine.md) | What each change to the hot path gains |
 | [Block commitments](block-commitments.md) | What a header commits to |
 | [Compact encodings](compact-encodings.md) | Shorter batches and slices |
 | [One fetcher](one-fetcher.md) | One hedging rule and one download window; the pace of the archive's check |

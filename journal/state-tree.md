@@ -1,5 +1,7 @@
 # State tree
 
+This was the layout up to 0.6.0, which has the example below. [Columns](state-layout.md) replaced it.
+
 A block changes about 4,800 of 78,000 accounts, and must have a new Merkle root within its budget of
 1 µs per payment, which is 500 ns per changed account for everything.
 
