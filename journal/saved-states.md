@@ -12,13 +12,12 @@ A round of snapshots took 19 s, during which the log passed its budget, and a re
 | Copy the commit records forward in the log | 19 per pruning since the snapshot, so quadratic | |
 | Append each record to a second log at finality | 19 | A second writer and a second torn tail on the block path |
 | The final values of the changed accounts | Below 19 for skewed traffic | The engine must track them, and no header verifies them |
-| **Copy the records to an immutable change file** | 19, and at most as much again for snapshots | It reads the records back from the log |
+| **Copy the records to an immutable change file** | 19, and at most 76 for snapshots | It reads the records back from the log |
 
 A change file uses the snapshot's framing and its write, sync and rename, so a crash has no new case. Each record verifies against its header's `record_hash` and its parent.
 
-- **A snapshot is due when the change files reach its size.** That bounds both the writes (twice the changes) and a restart's reads (2.5 snapshots, with the jitter). The old rule,
-  six messages per account, assumed that a replayed block updates the tree.
-- **A change file is also written every 4 MiB of records,** not only for a pruning. An idle shard of 16 million accounts would otherwise read about 130,000 single blocks from the log at a restart.
+- **A snapshot is due when the change files reach a quarter of its size,** plus up to half for jitter. See [the replay](#measurements).
+- **A change file is also written every 4 MiB of records,** not only for a pruning. An idle shard of 16 million accounts would otherwise read about 35,000 single blocks from the log at a restart.
 - **Change files have their own lock.** A snapshot of 400 MB takes 6 s at the rate limit, and a pruning visits 64 shards in turn.
 - **A small file counts as 1/256 of the budget.** Otherwise an idle shard gets one file per pruning for days: over 10,000, times 64 shards.
 - **The opening state counts as a snapshot** until the first real one is written, which is at the first change file. A new chain of a billion accounts would otherwise not prune for 400 s.
@@ -43,6 +42,37 @@ A replica with a damaged page applies no block, and would turn to a snapshot by 
 ## The archive
 
 A chunk is an object named by its hash. Before an archiver skips one, it reads and verifies it. A test for existence would be cheaper, but a damaged address chunk would then spoil every later snapshot.
+
+## Measurements
+
+Release builds on 32 shared cores, with a load average of 55 to 120, so wall times are upper bounds.
+
+**Restart.** Four shards of 16 million accounts, one validator and four collators, all killed together. Each had a snapshot and under 100 idle blocks after it. Three runs each;
+for the cold ones, `posix_fadvise` dropped every file from the guest's page cache, but the host may have kept some.
+
+| Seconds from the start | Warm | Cold | 0.6.0, warm |
+|---|---|---|---|
+| Every shard has a new block | 2.0, 2.1, 3.2 | 3.0, 3.9, 4.3 | 10.3 at 24 million accounts |
+| Every process is ready | 2.3, 2.9, 3.3 | 3.3, 3.3, 4.8 | 48 |
+| The verifier's CPU time | 2.5, 2.6, 3.8 | 2.6, 2.8, 3.6 | |
+
+The first start, which copies the addresses from the opening states, took 10 s with those cached and 30 s without. `recover inspect` of that chain peaked at 1.2 GiB, and `recover propose` at 2.6 GiB, mapped addresses included.
+
+**Replay.** 300 blocks of 10,000 uniform payments on 16 million accounts have 57 MB of records. With a tree update per block they took 2,830 ms of CPU time; without, 540 to 590, and 120 to 140 for the one rehash.
+
+That is 10 ns per byte, where a snapshot loads at 1.6. **I had guessed 1.6 for both,** and first took a snapshot only when the changes reached its size. That wrote 40 bytes per payment, but a restart could apply 600 MB, for 6 s.
+At a quarter it applies at most 150 MB, for 1.5 s, and writes about 80 bytes per payment against the log's 122.
+
+**Addresses** (`address_reads`, three runs, ns per read):
+
+| In the page cache | Evicted, one fault at a time | Evicted, 128 requested at once |
+|---|---|---|
+| 38 to 39 | 80,000 to 148,000 | 25,000 to 39,000 |
+
+A payment reads two addresses. So if none is cached, one thread executes about 15,000 payments per second, and no read is started ahead of the build.
+
+**A failed run.** `large_state.toml` with one validator settled under 2,300 of 75,000 payments per second here. The cores were oversubscribed (92% CPU pressure), and the audit's 22 GB
+had evicted two thirds of the verifier's addresses. It does not separate the two causes.
 
 ## Not changed
 

@@ -10,6 +10,9 @@ const MAX_LOG_COST: u64 = 4 << 20;
 pub(crate) const BLOCK_READ_COST: u64 = 2 << 10;
 const MESSAGE_COST: u64 = 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 25;
+/// The most that snapshots write for each byte of change files. A byte of changes takes about six times
+/// as long to apply as one of a snapshot takes to load (`journal/saved-states.md`).
+const SNAPSHOT_BYTES_PER_CHANGE_BYTE: u64 = 4;
 /// A change file costs at least this fraction of the log's budget, or [`MAX_LOG_COST`]. That bounds
 /// the number of files of a shard whose blocks are small.
 const CHANGE_FILES_PER_BUDGET: u64 = 256;
@@ -41,10 +44,12 @@ pub(crate) fn compute_max_log_cost(random_value: u64) -> u64 {
     add_jitter(MAX_LOG_COST, random_value)
 }
 
-/// The cost of the change files above which a snapshot is due. So snapshots write no more than
-/// change files do, and a restart reads at most 2.5 snapshots' bytes.
+/// The cost of the change files above which a snapshot is due.
 pub(crate) fn compute_max_change_file_cost(account_count: u64, random_value: u64) -> u64 {
-    add_jitter(estimate_snapshot_bytes(account_count), random_value)
+    add_jitter(
+        estimate_snapshot_bytes(account_count) / SNAPSHOT_BYTES_PER_CHANGE_BYTE,
+        random_value,
+    )
 }
 
 /// The heights whose blocks must be copied out of the segments that are pruned.
@@ -86,8 +91,8 @@ mod tests {
 
     #[test]
     fn snapshot_threshold_grows_with_the_accounts() {
-        assert_eq!(compute_max_change_file_cost(1_000_000, 50), 25_000_000);
-        assert_eq!(compute_max_change_file_cost(2_000_000, 49), 74_500_000);
+        assert_eq!(compute_max_change_file_cost(1_000_000, 50), 6_250_000);
+        assert_eq!(compute_max_change_file_cost(2_000_000, 49), 18_625_000);
     }
 
     #[test]

@@ -15,7 +15,7 @@ use crate::{
     warm_up,
 };
 
-const ACCOUNT_COUNT: usize = 3_000;
+const ACCOUNT_COUNT: usize = 12_000;
 const ADDRESS_FILE: &str = "addresses.v5.000";
 const INSTALLATION: &str = "installed a snapshot";
 
@@ -106,7 +106,7 @@ fn pruning_writes_change_files_and_snapshots_follow_their_size() {
         // The first snapshot precedes these change files.
         let later_snapshot_bytes: usize = snapshots[1..].iter().sum();
         assert!(
-            later_snapshot_bytes <= change_files.iter().sum(),
+            later_snapshot_bytes <= 4 * change_files.iter().sum::<usize>(),
             "{written_files:?}"
         );
         assert!(
