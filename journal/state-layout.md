@@ -44,12 +44,14 @@ and first gives each live snapshot the old value. This was not measured against 
 | **Those pages aligned to 4 KiB** | **30.2** | **33.4** | **0.27 s** |
 
 I had computed 29, and blamed the buckets. Most of the difference was mimalloc: it pads a request above 4 KiB by its alignment, unless that is 4 KiB, so a page of exactly one size class took the next.
-Only huge pages make the padding resident; without them the second row had 29.4. The last 3 bytes after growth include one block's working memory and what the allocator keeps; I did not separate them.
+Only huge pages make the padding resident; without them the second row had 29.4.
 
-The slowest load, on a busier machine and without huge pages, took 0.69 s. Building the state from a list takes 7.4 s, with the derivation of the addresses, and capturing a snapshot 80 µs.
+Growth adds a roughly constant 30 to 40 MB to the process, presumably the blocks' working memory. A later build had 32.0, 31.9, 32.2 and 31.4 bytes after opening 0.1, 1, 4 and 10 million accounts.
+
+The slowest load, with four at once on a busier machine, took 0.96 s. Building the state from a list takes 7.4 s, with the derivation of the addresses, and capturing a snapshot 80 µs.
 An account proof has 2,420 bytes and takes 11 µs. An absence proof has 1,440 bytes (3,052 at most in 20,000) and takes 2 µs.
 
-The index grows by one bucket per 64 accounts, so it has no step at which it stalls. Of 356 blocks that each opened 11,250 accounts, the median took 28 ms and the slowest 41.
+The index grows by one bucket per 64 accounts, so it has no step at which it stalls. Of 356 blocks that each opened 11,250 accounts, the median took 28 ms and the slowest 41; in those busier runs, 33 and 80.
 
 ## Cold addresses
 
