@@ -46,9 +46,9 @@ mod tests {
             free_account_count: config.free_account_count,
             min_opening_amount: config.min_opening_amount,
         };
-        // Addresses are random, so the largest shard has about 0.1% more than the mean.
-        assert!(rule.can_open_account(1_010_000_000 / 64, 1));
-        assert!(rule.can_open_account(117_999_999, u64::MAX));
-        assert!(!rule.can_open_account(118_000_000, u64::MAX));
+        // A chain of a billion accounts still grows.
+        assert!(rule.can_open_account(1_250_000_000 / 64, 1));
+        assert!(rule.can_open_account(147_499_999, u64::MAX));
+        assert!(!rule.can_open_account(147_500_000, u64::MAX));
     }
 }

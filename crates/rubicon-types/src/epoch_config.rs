@@ -109,8 +109,8 @@ impl EpochConfig {
     /// The default of [`max_payment_lifetime_ms`](Self::max_payment_lifetime_ms): 24 hours.
     pub const DEFAULT_MAX_PAYMENT_LIFETIME_MS: u64 = 86_400_000;
 
-    /// The default of [`free_account_count`](Self::free_account_count): over a billion on 64 shards.
-    pub const DEFAULT_FREE_ACCOUNT_COUNT: u64 = 16_000_000;
+    /// The default of [`free_account_count`](Self::free_account_count): 1.28 billion on 64 shards.
+    pub const DEFAULT_FREE_ACCOUNT_COUNT: u64 = 20_000_000;
     /// The default of [`min_opening_amount`](Self::min_opening_amount).
     pub const DEFAULT_MIN_OPENING_AMOUNT: u64 = 10_000;
 

@@ -117,7 +117,7 @@ fn fee_and_limits_change_on_a_running_chain() {
 
     let output = devnet.run_client("reconfigure --deployment chain --free-account-count 0");
     assert!(
-        output.contains("free_account_count: 16000000 -> 0"),
+        output.contains("free_account_count: 20000000 -> 0"),
         "{output}"
     );
     let opening = format!(
