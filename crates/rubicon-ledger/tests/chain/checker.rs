@@ -61,6 +61,10 @@ impl Checker {
         master_height: u64,
         limits: &Limits,
     ) {
+        let emitters = BTreeMap::from_iter(block.diff.iter().flat_map(|(_, slice)| {
+            let entries = slice.iter().zip(block.list_emitters(slice));
+            entries.map(|(message, emitter)| (message.lt, (message, emitter)))
+        }));
         let (mut group_accounts, mut last_lts) = (BTreeSet::new(), BTreeMap::new());
         let (mut account, mut emitted, mut messages) = (Address::default(), Vec::new(), Vec::new());
         for event in trace.events() {
@@ -81,6 +85,12 @@ impl Checker {
                         "an account's logical times rise"
                     );
                     self.check_message(block, account, &message);
+                    if let TracedSource::External { input_index, .. } = message.source {
+                        let payment = &block.externals[input_index as usize];
+                        for credit in message.emitted() {
+                            assert_eq!(emitters[&credit.lt], (credit, Some(payment)));
+                        }
+                    }
                     emitted.extend(message.emitted());
                     messages.push(message);
                 }
@@ -175,15 +185,6 @@ impl Checker {
                     !outcome.consumes_sequence() || self.consumed_ids.insert(*payment.id()),
                     "a payment runs once"
                 );
-                for emitted in message.emitted() {
-                    let slice = (block.diff.iter().map(|(_, slice)| slice))
-                        .find(|slice| !slice.find_run(&emitted.destination).is_empty())
-                        .unwrap();
-                    let index = (slice.find_run(&emitted.destination))
-                        .find(|&index| slice.get_message(index) == emitted)
-                        .unwrap();
-                    assert_eq!(block.list_emitters(slice)[index], Some(payment));
-                }
                 let credits = rubicon_ledger::list_credits(payment, message.outcome);
                 assert_eq!(message.emitted().count(), credits.count());
             }
