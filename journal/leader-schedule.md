@@ -54,6 +54,18 @@ The same build without exclusions gave 2,022 ms with Virginia down, and 2,322 af
 The recovery query used to trust the leader's denial of a notarization. A wiped validator cannot know who led, so each peer now reports the recipient of its vote. The model check finds the double vote if it reports the expected leader instead (`Bug::ReportsExpectedLeader`).
 The price is that `2f` peers must deny, so a wiped validator also waits if one of just `2f` responders has restarted in that view.
 
+## Checks
+
+350 random seeds from 900000 passed, with the schedule and cumulative votes. With each rule disabled, these tests failed:
+
+| Rule | Test |
+|---|---|
+| No finalize vote after a nullify vote | `nullify_excludes_finalize_but_not_notarize_in_its_view` |
+| A block that is dated ahead delays no successor | `block_that_is_dated_ahead_delays_no_successor` |
+| Collators follow nullifications | `only_a_valid_nullification_makes_a_collator_resend` |
+| Byzantine leaders cannot raise or restart the timeouts | `margin_grows_if_three_quarters`, `notarization_is_awaited_for_450_ms` |
+| A bare quorum doubles the margins | `margin_doubles_while_few_more_than_a_quorum` |
+
 ## What it costs 150 validators
 
 Counted from the code. A view has the same three rounds of messages and about 300 signature checks per validator as before.

@@ -7,7 +7,7 @@ A leader waits for a quorum's tick votes before it proposes. That is one wide-ar
 ## Prototype
 
 The leader includes a header as soon as its owner has sent it. A validator notarizes the block once it has stored every shard block in it. The prototype only measures time: its blocks have no tick votes, and nothing checks a committee's quorum.
-It is the switch `X_OPT=1` in the commit "Add experimental switches for the time to finality".
+It is the switch `X_OPT=1` in commit 51add91b.
 
 The method is that of [the leader schedule](leader-schedule.md#method), with honest owners. Cells are the median time to finality and the payments' p99, in ms.
 

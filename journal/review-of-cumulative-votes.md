@@ -23,3 +23,14 @@ None affects safety.
 | 2 | An owner kept the unsigned `certified_at_ms` of a report even after finality, so one Byzantine collector set the window's latency sample |
 | 3 | One false report ended the periodic resends. Only one resend to all verifiers remained |
 | 4 | The limit on a master block's size still counted standalone certificates, and not the bundle |
+
+## Second reading
+
+| # | State |
+|---|---|
+| 1 | Fixed. With a stored block, a verifier also waits 3.9 s on its own monotonic clock |
+| 2 | Fixed. Finality takes the earlier of the two times. A false early time only leaves the grants as the window's limit |
+| 3 | Changed to a resend to all verifiers once per tick. [The cost of more](cumulative-votes.md) is recorded |
+| 4 | Read before it landed: the leader halves a block that exceeds 5 MiB. It drops the latest ticks, and a shard's ticks ascend, so each shard keeps a prefix of its chain |
+
+The later changes to the window and the throttle affect only admission and pacing. Their split of the window's controller into files was not read.

@@ -196,10 +196,8 @@ fn second_process_reports_each_block_and_votes_only_while_its_consensus_process_
     let [(recipients, block_count)] = &fixture.take_tick_messages()[..] else {
         panic!("the process has not sent exactly one vote");
     };
-    assert_eq!(
-        (recipients[0], *block_count),
-        (fixture.get_term_leader(0), 2)
-    );
+    let reachable_leader = fixture.get_term_leader((fixture.get_term_leader(0) == 0).into());
+    assert_eq!((recipients[0], *block_count), (reachable_leader, 2));
 }
 
 #[test]

@@ -152,13 +152,16 @@ fn nullify_votes_reach_every_site_and_the_nullification_reaches_collators() {
 }
 
 #[test]
-fn headers_go_to_the_leader_its_successor_and_a_leader_of_each_other_site() {
+fn headers_go_to_the_leader_two_successors_and_a_leader_of_each_other_site() {
     let mut fixture = start_collator();
     fixture.handle_event(Event::HeaderSubmitted(Box::new(fixture.create_header(0))));
     let [first_site, second_site] = fixture.list_other_sites();
-    let mut expected = Vec::from([0, 1].map(|term| fixture.get_term_leader(term)));
-    expected.extend([first_site[0], second_site[0]]);
-    expected.dedup();
+    let mut expected = Vec::from([0, 1, 2].map(|term| fixture.get_term_leader(term)));
+    for collector in [first_site[0], second_site[0]] {
+        if !expected.contains(&collector) {
+            expected.push(collector);
+        }
+    }
     assert_eq!(fixture.take_tick_messages(), [(expected, 1)]);
 }
 
