@@ -128,7 +128,12 @@ fn verifiers_with_only_some_shards_get_addresses() {
     };
     run_scenario(1, parameters, async |cluster| {
         cluster.wait_for_blocks(2, 10_000).await;
-        let receipts = record_batches(cluster, |_| panic!("a query was answered"));
+        cluster.set_filter(|delivery| {
+            assert_ne!(delivery.channel, Channel::AccountIndexes);
+            Some(delivery.payload)
+        });
+        settle_payout(cluster, &list_recipients(cluster, 0)).await;
+        let receipts = record_batches(cluster, |_| None);
         settle_payout(cluster, &list_recipients(cluster, 0)).await;
         assert_eq!(
             list_verifier_forms(cluster, &receipts),
