@@ -71,8 +71,34 @@ At a quarter it applies at most 150 MB, for 1.5 s, and writes about 80 bytes per
 
 A payment reads two addresses. So if none is cached, one thread executes about 15,000 payments per second, and no read is started ahead of the build.
 
-**A failed run.** `large_state.toml` with one validator settled under 2,300 of 75,000 payments per second here. The cores were oversubscribed (92% CPU pressure), and the audit's 22 GB
+**A failed run.** The load below, with one validator, settled under 2,300 of 75,000 payments per second here. The cores were oversubscribed (92% CPU pressure), and the audit's 22 GB
 had evicted two thirds of the verifier's addresses. It does not separate the two causes.
+
+**History roles,** one shard of 16 million accounts, peak resident MiB while they copy the opening state: the archiver 136 and the indexer 264. In 0.6.0 they peaked at 4,590 and 4,170, in a run with load.
+
+### Under load
+
+Senders and recipients were 45% Zipf and 45% uniform, and 10% of the payments opened an account.
+One run of f5340275 on a quiet 32-core AMD EPYC: 64 million accounts, four validators and four collators on one disk, 75,000 payments per second, a budget of 192 MiB. A second
+outage was added, during which every file left the page cache. The audit was clean, with one signature in 64. Snapshots were still due at the whole size, so the run took none after the first.
+
+| | Measured | Target |
+|---|---|---|
+| p99, steady and while a wiped validator syncs | 1,308 and 1,307 ms | 1,500 |
+| The wiped verifier is ready after | 27.4 s | |
+| Blocks resume, warm; every process ready | 3.9 s; 3.7 s | 5; 10 |
+| The same, cold | **12.8 s; 11.1 s** | 5; 10 |
+| A verifier's state files, per payment | 117 bytes, of which 89 are its first snapshots | Twice the log's 130 |
+| A verifier's peak log | 184 to 186 MiB; 239 on the wiped one | 192 |
+| A verifier's anonymous memory | **57 bytes per account** | 32 |
+
+- **The cold restart misses its target.** The eight processes read 9.4 GB of snapshots and their change files from one disk, and each shard's scrub then reads its addresses, 12 GB in all, while others still load.
+  With one validator, above, it took at most 4.3 s. The disk's rate was not measured. The next step is to start the scrubs only once the process has loaded every shard.
+- **The memory was mostly the allocator's.** Of 3,550 MiB, an idle verifier of that build held 3,090: 45 bytes per account for the state, and 264 MiB for the signature key cache. The rest came with the load.
+  The state's [dense pages](state-layout.md) landed afterwards. With them an idle collator of 32 million accounts holds 939 MiB, or 30.8 bytes per account, instead of 1,445. The run was not repeated.
+- **0.1% of the payments bounced.** The default `free_account_count` was then 16 million. A tenth of the payments open an account, and 1% of the amounts are below `min_opening_amount`, which gives that share.
+  The default is now 20 million, so that a chain of a billion can still grow.
+- A collator's log reached 665 MiB. Without an indexer, it keeps 90 s of blocks beyond its budget.
 
 ## Not changed
 
