@@ -13,6 +13,7 @@
 
 mod allocator;
 mod announcer;
+mod binding_limit;
 mod controller;
 mod grant;
 mod meter;
@@ -21,7 +22,8 @@ mod uplink;
 
 pub use allocator::Allocator;
 pub use announcer::GrantAnnouncer;
-pub use controller::{BindingLimit, InboundUsage, Window};
+pub use binding_limit::BindingLimit;
+pub use controller::{InboundUsage, Window};
 pub use grant::{Grant, GrantTable};
 pub use meter::Meter;
 pub use size::{FLUSH_COUNT, SIGNATURE_WORK, Size, compute_paced_fraction, list_flush_offsets_ms};
