@@ -60,6 +60,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Early master_ref](early-master-ref.md) | Naming a master height before it is final |
 | [Cumulative votes](cumulative-votes.md) | Tick votes in place of standalone certificates and the inclusion duty |
 | [Review of cumulative votes](review-of-cumulative-votes.md) | The second reading of their safety argument |
+| [Review of the leader rotation](review-of-leader-rotation.md) | The safety argument, checked against the code |
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
 | [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
 | [Leader schedule](leader-schedule.md) | One view per leader, and which validators do not lead |
