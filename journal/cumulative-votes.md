@@ -44,3 +44,23 @@ All come from `slow_votes_do_not_shrink_the_window_below_a_light_load`, in which
   Votes now go to two leaders in one site too. That is as many copies as before, since the successor used to get the resend. Collators follow the proposals, because they see no notarization.
 - **A larger block that is no slower proves a fixed delay.** It also matches a shared link, and two tests of the window failed. Reverted.
 - **The decay must limit credits too.** Their debits are final, so it only made the sources refuse payments as congested: 13 refusals, and none without it. Only a timeout limits them now.
+
+## Lateness that fed itself
+
+The scenarios in `lateness.rs` run in simulated time, with a capacity of 675 payments/s. Each cause below failed one of them, or the scenario of slow votes.
+
+| Cause | Refusals | Fix |
+|---|---|---|
+| After a stall, four ticks of credits arrive at once and throttle their shards, at 2.5 times the load. The sources then admit their queues at once, beyond a burst of a quarter tick | 2 to 4, after a stall of 3 s at 80% | A burst of one tick for a whole shard, until a source has used it up |
+| A block that is sealed four ahead of a slow master chain has an old `master_ref` when it becomes final, so its shard counted as stopped | 20 | Such a block shows nothing while its shard advances |
+| A cut-off owner shed its queue after 7 s, and those refusals arrived with its return | 95 | Without a master block for 4.8 s, queues wait as after an outage |
+
+The larger burst for every source, flooding or not, lowered the throughput beside a flood from 545 to 577 payments/s to 507 to 534, in five seeds. Half a tick did not end the refusals.
+Keeping the block size after an abandonment during a stall gained nothing, and was reverted.
+
+A pause of every validator for 3 s at 80% leaves 2.4 s of work, and grants of 95% need 16 s for that. So it clears in about 16 s, not 15. A stall of consensus alone clears within 15 s, because shards go on for four blocks.
+
+A leader no longer waits for a shard that has missed a tick, unless its owner has sent a newer header. With three of eight shards lost, the second tick's block comes after 20 ms instead of 200.
+
+**Open.** A needed verifier behind a link of three times its traffic still stalls its shard: without its consensus vote no master block comes, so timeouts do not shrink the window.
+A verifier that has missed a proposal ignores its resend once it holds the child's, which costs that shard one omission timeout if a report was false.

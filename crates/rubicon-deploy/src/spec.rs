@@ -10,7 +10,7 @@ use rubicon_types::{
 use crate::{ApplicationStates, KeySource, OpeningAccounts, files};
 
 /// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
-/// 90 KB to a master block of 64 shards. See `journal/shard-certificates.md`.
+/// 90 KB to a master block that moves 64 shards. See `journal/shard-certificates.md`.
 const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
 
 const MAX_PROCESS_COUNT: usize = 10_000;

@@ -223,6 +223,7 @@ impl Congestion {
         let index_shard = |entry: &ShardEntry| {
             let Header {
                 shard,
+                chain_time_ms,
                 master_ref,
                 progress,
                 ..
@@ -243,8 +244,14 @@ impl Congestion {
             } else {
                 progress.shard_admit_count
             };
-            // A stopped shard's master_ref ages too, so one rule covers both causes.
-            let whole_shard = match state.clock.is_older_than(*master_ref, MAX_AGE_MS) {
+            // A stopped shard's master_ref ages too, so one rule covers both causes. That of a block which
+            // has only now become final, long after its tick, shows neither.
+            let has_waited_for_finality = state.time_ms
+                >= chain_time_ms.saturating_add(3 * TICK_MS)
+                && !state.clock.is_older_than(entry.finalized_at, 2 * TICK_MS);
+            let is_stalled =
+                state.clock.is_older_than(*master_ref, MAX_AGE_MS) && !has_waited_for_finality;
+            let whole_shard = match is_stalled {
                 true => Some(restrict_shard(CongestionReason::ShardStalled, 0)),
                 false => progress
                     .is_shard_congested

@@ -6,9 +6,14 @@ use rubicon_types::{BaseConfig, Genesis, Header, ShardId, SignedConfigChange, co
 
 use crate::{
     Bitmap, BlockKey, BlockSet, CertifiedHeader, MasterBlock, MasterState, Readiness, SignerSet,
-    SupportReport, SyncStatement, TickVote, pending_shard::PendingShard,
-    statement_pool::StatementPool, tick_vote_pool::TickVotePool,
+    SupportReport, SyncStatement, TickVote, TickVoteBundle,
+    pending_shard::{PendingHeader, PendingShard},
+    statement_pool::StatementPool,
+    tick_vote_pool::TickVotePool,
 };
+
+/// A master block must fit into a message of 8 MiB, with up to 2 MiB of failover votes and its other evidence.
+const MAX_HEADERS_AND_VOTES_BYTES: usize = 5 << 20;
 
 /// Decides when the leader proposes, and what.
 ///
@@ -213,24 +218,7 @@ impl Mempool {
         parent: &MasterState,
         now_ms: u64,
     ) -> MasterBlock {
-        let shards = self.shards.iter().zip(&parent.shards);
-        let chains = shards.flat_map(|(shard, entry)| shard.select_chain(entry, parent.height));
-        let blocks = Vec::from_iter(
-            chains.map(|pending| ((pending.header.shard, pending.hash), &pending.header)),
-        );
-        let keys = BlockSet::from_iter(blocks.iter().map(|(key, _)| *key));
-        let bundle = self.tick_votes.create_bundle(config, &keys);
-        let certify_header = |(key, header): (BlockKey, &Header)| {
-            let members = get_committee(config, header.shard);
-            CertifiedHeader {
-                header: header.clone(),
-                signers: bundle.list_signers(&key, members),
-                certified_at_ms: (self.tick_votes)
-                    .find_quorum_time_ms(&key, compute_quorum(members.len()))
-                    .unwrap_or(now_ms),
-            }
-        };
-        let headers = Vec::from_iter(blocks.into_iter().map(certify_header));
+        let (headers, bundle) = self.select_headers(config, parent);
         let readiness = (self.shards.iter())
             .filter_map(|shard| Some(shard.select_readiness(parent)?.0.clone()))
             .collect();
@@ -246,5 +234,52 @@ impl Mempool {
             epoch_end,
             ..MasterBlock::default()
         }
+    }
+
+    /// Each shard's longest chain with its votes. While that exceeds [`MAX_HEADERS_AND_VOTES_BYTES`], the
+    /// later half of the blocks waits for the next master block.
+    fn select_headers(
+        &self,
+        config: &BaseConfig,
+        parent: &MasterState,
+    ) -> (Vec<CertifiedHeader>, TickVoteBundle) {
+        let shards = self.shards.iter().zip(&parent.shards);
+        let mut blocks = Vec::from_iter(
+            shards.flat_map(|(shard, entry)| shard.select_chain(entry, parent.height)),
+        );
+        loop {
+            let content = self.certify_blocks(config, &blocks);
+            let byte_count = borsh::object_length(&content).unwrap_or(usize::MAX);
+            if byte_count <= MAX_HEADERS_AND_VOTES_BYTES || blocks.len() <= 1 {
+                return content;
+            }
+            blocks.sort_by_key(|pending| pending.header.chain_time_ms);
+            blocks.truncate(blocks.len() / 2);
+            blocks.sort_by_key(|pending| (pending.header.shard, pending.header.height));
+        }
+    }
+
+    fn certify_blocks(
+        &self,
+        config: &BaseConfig,
+        blocks: &[&PendingHeader],
+    ) -> (Vec<CertifiedHeader>, TickVoteBundle) {
+        let get_key = |pending: &&PendingHeader| (pending.header.shard, pending.hash);
+        let keys = BlockSet::from_iter(blocks.iter().map(get_key));
+        let bundle = self.tick_votes.create_bundle(config, &keys);
+        let certify_header = |pending: &&PendingHeader| {
+            let (key, members) = (
+                get_key(pending),
+                get_committee(config, pending.header.shard),
+            );
+            CertifiedHeader {
+                header: pending.header.clone(),
+                signers: bundle.list_signers(&key, members),
+                certified_at_ms: (self.tick_votes)
+                    .find_quorum_time_ms(&key, compute_quorum(members.len()))
+                    .expect("select_chain returns blocks with a quorum"),
+            }
+        };
+        (blocks.iter().map(certify_header).collect(), bundle)
     }
 }

@@ -29,6 +29,12 @@ impl PendingShard {
         }
     }
 
+    /// Whether a collator has sent a header of a later tick than that of `tip`.
+    pub fn has_header_after(&self, tip: &Header) -> bool {
+        (self.headers.values().flat_map(RecentHeaders::iter))
+            .any(|pending| pending.header.chain_time_ms > tip.chain_time_ms)
+    }
+
     /// Drops what `final_state`, in which the shard has `entry`, has made obsolete.
     pub fn prune(&mut self, final_state: &MasterState, entry: &ShardEntry) {
         for headers in self.headers.values_mut() {

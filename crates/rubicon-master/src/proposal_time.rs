@@ -31,8 +31,11 @@ impl Mempool {
             overdue_count += usize::from(pending_tip.is_some() && tip.chain_time_ms < tick_ms);
             if tip.chain_time_ms >= tick_ms {
                 arrivals_ms.push(pending_tip.and_then(|pending| pending.value).unwrap_or(0));
-            } else if tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS) {
-                // A shard that has missed two ticks has stopped, and is in neither count.
+            } else if tip.chain_time_ms >= tick_ms.saturating_sub(TICK_MS)
+                || (tip.chain_time_ms >= tick_ms.saturating_sub(2 * TICK_MS)
+                    && shard.has_header_after(tip))
+            {
+                // Any other shard has stopped, and is in neither count.
                 match tip.progress.backlog_count {
                     0 => awaited_count += 1,
                     _ => backlogged_count += 1,

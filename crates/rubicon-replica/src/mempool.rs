@@ -17,6 +17,9 @@ use crate::{
     chain::SharedChain,
 };
 
+/// Without a master block for this long, a queue's waiting time is no sign of overload.
+const MASTER_OUTAGE_MS: u64 = 8 * TICK_MS;
+
 /// The mempool of one ownership term.
 pub struct SharedMempool<A: Application> {
     pub(crate) term: u64,
@@ -64,7 +67,12 @@ impl<A: Application> SharedMempool<A> {
         if let Some(usage) = self.chain.inbound_usage.lock().take() {
             mempool.window.record_inbound_usage(usage);
         }
-        (mempool, process.read_clocks())
+        let now = process.read_clocks();
+        // The queue then waits for the master chain, or for the news that this term has ended.
+        if process.master.get_state().time_ms + MASTER_OUTAGE_MS < now.chain_ms {
+            mempool.expect_backlog(now);
+        }
+        (mempool, now)
     }
 
     /// Makes the owner take the ready externals now, without waiting for its schedule.

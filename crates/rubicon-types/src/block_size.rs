@@ -3,10 +3,7 @@
 //! A slice that cannot be sent stops its destination shard forever. Within these bounds, a block's
 //! trace also fits an API response of 256 MiB.
 
-use crate::{
-    CREDIT_WORK, ConfigError, DEBIT_WORK, Limits, MAX_UNFINALIZED_BLOCKS, Message, Signature,
-    compute_quorum,
-};
+use crate::{CREDIT_WORK, ConfigError, DEBIT_WORK, Limits, Message, Signature, compute_quorum};
 
 /// The network's 64 MiB, less the 8 MiB of other slices that a response may hold, and framing.
 const MAX_SLICE_BYTES: u128 = 55 << 20;
@@ -15,10 +12,8 @@ const MAX_RECORD_BYTES: u128 = 63 << 20;
 /// The network's 64 MiB, less framing.
 const MAX_EXTERNAL_BYTES: u64 = 63 << 20;
 const RECORD_BYTES_PER_RANGE: u128 = 61;
-/// The control lane's 8 MiB, less the finality proof, readiness statements and framing.
-const MAX_MASTER_BLOCK_BYTES: usize = (8 << 20) - (512 << 10);
-/// A header with full lists in its `Progress`, and a certificate without its signatures.
-const CERTIFIED_HEADER_BYTES: usize = 21 << 10;
+/// The failover votes' part of a master block. The leader limits its headers and tick votes itself.
+const MAX_FAILOVER_VOTE_BYTES: usize = 2 << 20;
 
 /// What an application's messages can add to a block, at most, for the work that they declare.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -143,19 +138,17 @@ pub(crate) fn check_block_size(limits: &Limits, execution_rounds: u32) -> Result
     SizeBounds::get_baseline(execution_rounds).check_limits(limits)
 }
 
-/// After a stall, one master block lists the unfinalized blocks of every shard. If no leader can
-/// send it, the chain stops forever. A BLS certificate has one signature, and always fits.
+/// One master block can replace the owner of every shard. If no leader can send it, the chain stops
+/// forever. A BLS certificate has one signature, and always fits.
 pub(crate) fn check_ed25519_master_block_size(
     shard_count: u8,
     committee_size: usize,
 ) -> Result<(), ConfigError> {
     let signature_bytes = compute_quorum(committee_size) * size_of::<Signature>();
-    let bytes = usize::from(shard_count)
-        * MAX_UNFINALIZED_BLOCKS
-        * (CERTIFIED_HEADER_BYTES + signature_bytes);
-    if bytes > MAX_MASTER_BLOCK_BYTES {
+    let bytes = usize::from(shard_count) * signature_bytes;
+    if bytes > MAX_FAILOVER_VOTE_BYTES {
         return Err(ConfigError(format!(
-            "ed25519 certificates allow a master block of {bytes} bytes; at most {MAX_MASTER_BLOCK_BYTES} \
+            "ed25519 certificates allow {bytes} bytes of failover votes in a master block; at most {MAX_FAILOVER_VOTE_BYTES} \
          can be sent. Use the vote scheme bls, or smaller committees"
         )));
     }
@@ -203,8 +196,9 @@ mod tests {
     }
 
     #[test]
-    fn ed25519_committees_of_200_fit_with_64_shards() {
-        check_ed25519_master_block_size(64, 200).unwrap();
+    fn ed25519_committees_of_750_fit_with_64_shards() {
+        check_ed25519_master_block_size(64, 750).unwrap();
+        check_ed25519_master_block_size(64, 800).unwrap_err();
     }
 
     #[test]

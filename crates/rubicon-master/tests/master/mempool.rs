@@ -1,5 +1,5 @@
 use rubicon_master::TIMING;
-use rubicon_types::{Hash, Header, TICK_MS};
+use rubicon_types::{Address, Hash, Header, OpenRange, QueueKey, TICK_MS};
 
 use crate::fixture::{CERTIFICATION_MS, Chain, create_child};
 
@@ -113,6 +113,46 @@ fn leader_does_not_wait_for_a_stopped_shard() {
         run_tick(&mut chain, &[CERTIFICATION_MS]),
         [(CERTIFICATION_MS, 1)]
     );
+}
+
+#[test]
+fn leader_awaits_a_shard_that_has_missed_a_tick_only_if_its_owner_has_sent_a_header() {
+    for (has_header, expected_ms) in [(false, 20), (true, 200)] {
+        let mut chain = Chain::start(8);
+        for entry in &mut chain.state.shards[5..] {
+            entry.header.chain_time_ms -= TICK_MS;
+        }
+        for shard in (5..8).filter(|_| has_header) {
+            let header = create_next_header(&chain, shard);
+            (chain.mempool).insert_header(&chain.state.config, shard as u16, header, chain.now_ms);
+        }
+        let tick_ms = chain.now_ms;
+        run_tick(&mut chain, &[20; 5]);
+        chain.run_until(tick_ms + TICK_MS + 60);
+        assert_eq!(chain.blocks[0].time_ms - tick_ms, expected_ms);
+    }
+}
+
+#[test]
+fn blocks_beyond_the_size_limit_wait_for_the_next_master_block() {
+    let mut chain = Chain::start(64);
+    let range = OpenRange {
+        account: Address::default(),
+        from: QueueKey::default(),
+        pending_count: 1,
+    };
+    for shard in 0..64 {
+        let mut header = chain.state.shards[shard].header.clone();
+        for _ in 0..4 {
+            header = create_child(&header, header.chain_time_ms + TICK_MS, header.master_ref);
+            header.progress.oldest_ranges = vec![range; 400];
+            chain.submit_header(header.clone());
+        }
+    }
+    chain.blocks.clear();
+    chain.run_until(chain.now_ms + 100);
+    let header_counts = chain.blocks.iter().map(|block| block.headers.len());
+    assert_eq!(Vec::from_iter(header_counts), [128, 128]);
 }
 
 #[test]

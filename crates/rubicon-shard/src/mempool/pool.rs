@@ -256,6 +256,11 @@ impl<X> Mempool<X> {
         self.reject_shed(shed);
     }
 
+    /// Lets queued externals wait as long as after an outage.
+    pub fn expect_backlog(&mut self, now: Now) {
+        self.queue.expect_backlog(now.monotonic_ms);
+    }
+
     fn reject_shed(&mut self, submissions: Vec<SubmissionId>) {
         if !submissions.is_empty() {
             self.senders.forget_all_expected();

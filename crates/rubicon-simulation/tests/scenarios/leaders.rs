@@ -9,7 +9,7 @@ use rubicon_types::{NodeId, TICK_MS};
 use crate::{SOURCE, get_header, known_issues::poll_until, warm_up};
 
 /// Records the blocks around `fault`, which takes `lost_nodes` away. Returns them with its period.
-async fn record_fault(
+pub async fn record_fault(
     cluster: &Cluster,
     lost_nodes: &[NodeId],
     fault: impl Future<Output = ()>,
