@@ -219,9 +219,17 @@ pub(crate) fn check_range<T: PartialOrd + std::fmt::Display>(
     if minimum <= value && value <= maximum {
         return Ok(value);
     }
-    Err(DecodeError(format!(
+    Err(describe_range(name, [value, minimum, maximum]))
+}
+
+#[cold]
+fn describe_range(
+    name: &str,
+    [value, minimum, maximum]: [impl std::fmt::Display; 3],
+) -> DecodeError {
+    DecodeError(format!(
         "{name} is {value}; expected {minimum} to {maximum}"
-    )))
+    ))
 }
 
 /// `length` as one byte, if it is at most `limit`.

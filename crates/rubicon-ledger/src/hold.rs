@@ -1,5 +1,7 @@
 //! Holds: money that stays in the payer's balance, reserved for one payee. `docs/holds.md` has the rules.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, Hash};
 
@@ -11,7 +13,7 @@ pub const MAX_HOLDS: usize = 64;
 pub const MAX_HOLD_DURATION_S: u32 = 31 * 86_400;
 
 /// A hold that has been neither captured nor voided. It may have expired.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
 pub struct Hold {
     /// The id of the payment that authorized it.
     pub id: Hash,
@@ -25,6 +27,22 @@ pub struct Hold {
 
 impl Hold {
     pub(crate) const ENCODED_BYTES: usize = 80;
+}
+
+/// Every payment of an account reads its holds, and the derived decoder does not inline.
+impl BorshDeserialize for Hold {
+    #[inline(always)]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (mut names, mut numbers) = ([[0; 32]; 2], [[0; 8]; 2]);
+        reader.read_exact(names.as_flattened_mut())?;
+        reader.read_exact(numbers.as_flattened_mut())?;
+        Ok(Self {
+            id: Hash(names[0]),
+            payee: Address(names[1]),
+            amount: u64::from_le_bytes(numbers[0]),
+            expires_at_ms: u64::from_le_bytes(numbers[1]),
+        })
+    }
 }
 
 /// The keys that capture or void the [`Hold`] in the same slot. Without them, that is the payee's address.

@@ -23,7 +23,7 @@ use rubicon_types::{
 
 use crate::{
     Counter, MAX_KEYS, MAX_TRANSFERS, PaymentContent,
-    action::{EncodedAction, RECIPIENT_BYTES},
+    action::{EncodedAction, RECIPIENT_BYTES, validate_action},
     content::{count_optional_bytes, validate_content},
 };
 
@@ -240,9 +240,13 @@ impl SignedPayment {
         }
     }
 
-    #[cold]
+    #[inline(never)]
     fn read_signer_list(&self) -> &[[u8; 32]] {
-        validate_content(&mut ByteReader::new(&self.bytes)).expect("the layout was validated")
+        const SIGNER_BYTES: usize = size_of::<Address>() + SIGNATURE_BYTES;
+        let mut reader = ByteReader::new(self.encoded_action().0);
+        validate_action(&mut reader).expect("the layout was validated");
+        let keys = &reader.remaining()[1..];
+        &keys.as_chunks().0[..keys.len() / SIGNER_BYTES]
     }
 
     /// One signature per signer.

@@ -13,13 +13,18 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{ByteReader, DecodeError, decode, encode, varint};
+use smallvec::SmallVec;
+
+use crate::{ByteReader, DecodeError, decode, varint};
 
 /// A kind of value that an account can store. Its Borsh encoding must be below 64 KiB.
 pub trait Extension: BorshSerialize + BorshDeserialize {
     /// Identifies the kind among the application's extensions.
     const TAG: u8;
 }
+
+/// Up to this length, the bytes share the allocation of their reference count, which has two cache lines.
+type Buffer = SmallVec<[u8; 96]>;
 
 /// The tag and the id of a value.
 type Key = (u8, u64);
@@ -77,11 +82,26 @@ impl<'a> ExtensionEntry<'a> {
         Ok(Self { tag, id, value })
     }
 
-    fn write_to(&self, output: &mut Vec<u8>) {
+    /// Splits the entry at the start of the validated `bytes` from the rest.
+    #[inline]
+    fn split_first(bytes: &'a [u8]) -> Option<(Self, &'a [u8])> {
+        let (&[tag, id @ .., low, high], rest) =
+            bytes.split_first_chunk::<{ ExtensionEntry::FRAMING_BYTES }>()?;
+        let (value, rest) = rest.split_at(u16::from_le_bytes([low, high]).into());
+        let id = u64::from_le_bytes(id);
+        Some((Self { tag, id, value }, rest))
+    }
+
+    #[inline]
+    fn decode_validated<T: Extension>(self) -> T {
+        T::deserialize(&mut { self.value }).expect("the value was validated")
+    }
+
+    fn write_to(&self, output: &mut Buffer) {
         let length = u16::try_from(self.value.len()).expect("an extension is below 64 KiB");
         output.push(self.tag);
-        output.extend(self.id.to_le_bytes());
-        output.extend(length.to_le_bytes());
+        output.extend_from_slice(&self.id.to_le_bytes());
+        output.extend_from_slice(&length.to_le_bytes());
         output.extend_from_slice(self.value);
     }
 }
@@ -89,7 +109,7 @@ impl<'a> ExtensionEntry<'a> {
 /// An account's extensions, in their canonical encoding. The value is one pointer, which is null for
 /// a plain account, and a clone shares the bytes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Extensions(Option<Arc<Vec<u8>>>);
+pub struct Extensions(Option<Arc<Buffer>>);
 
 impl Extensions {
     /// Those of a plain account.
@@ -104,7 +124,13 @@ impl Extensions {
     /// The canonical encoding.
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        self.0.as_deref().map_or(&[], Vec::as_slice)
+        self.0.as_deref().map_or(&[], Buffer::as_slice)
+    }
+
+    /// What a read of the extensions loads first, for prefetching.
+    #[inline]
+    pub fn get_allocation(&self) -> Option<&impl Sized> {
+        self.0.as_deref()
     }
 
     /// Decodes the untrusted `bytes`, and applies `check_entry` to each entry.
@@ -115,7 +141,7 @@ impl Extensions {
             check_order(&mut previous_key, entry.get_key())?;
             check_entry(entry)?;
         }
-        Ok(Self::from_validated(bytes.to_vec()))
+        Ok(Self::from_validated(Buffer::from_slice(bytes)))
     }
 
     /// The only value of the kind `T`.
@@ -127,20 +153,18 @@ impl Extensions {
     /// The value of the kind `T` with `id`.
     #[inline(never)]
     pub fn get_by_id<T: Extension>(&self, id: u64) -> Option<T> {
-        let entry = self
-            .list_entries()
-            .find(|entry| entry.get_key() == (T::TAG, id))?;
-        Some(entry.decode_value().expect("the value was validated"))
+        (self.list_entries())
+            .find(|entry| entry.get_key() >= (T::TAG, id))
+            .filter(|entry| entry.get_key() == (T::TAG, id))
+            .map(ExtensionEntry::decode_validated)
     }
 
     /// The values of the kind `T`, by ascending id.
     pub fn list<T: Extension>(&self) -> impl Iterator<Item = (u64, T)> {
-        (self.list_entries().filter(|entry| entry.tag == T::TAG)).map(|entry| {
-            (
-                entry.id,
-                entry.decode_value().expect("the value was validated"),
-            )
-        })
+        (self.list_entries())
+            .skip_while(|entry| entry.tag < T::TAG)
+            .take_while(|entry| entry.tag == T::TAG)
+            .map(|entry| (entry.id, entry.decode_validated()))
     }
 
     /// Replaces the only value of the kind `T`. `None` removes it.
@@ -150,14 +174,37 @@ impl Extensions {
 
     /// Replaces the value of the kind `T` with `id`. `None` removes it.
     pub fn set_by_id<T: Extension>(&mut self, id: u64, value: Option<T>) {
-        let value = value.as_ref().map(encode);
-        *self = self.apply_edits(&[((T::TAG, id), value.as_deref())]);
+        let (tag, mut encoding) = (T::TAG, Buffer::new());
+        if let Some(value) = &value {
+            value
+                .serialize(&mut encoding)
+                .expect("writing to a vector cannot fail");
+        }
+        let (old, mut start, mut end) = (self.as_bytes(), 0, 0);
+        for entry in self
+            .list_entries()
+            .take_while(|entry| entry.get_key() <= (tag, id))
+        {
+            end += ExtensionEntry::FRAMING_BYTES + entry.value.len();
+            if entry.get_key() < (tag, id) {
+                start = end;
+            }
+        }
+        let entry_length = value.map_or(0, |_| ExtensionEntry::FRAMING_BYTES + encoding.len());
+        let mut bytes = Buffer::with_capacity(start + entry_length + old.len() - end);
+        bytes.extend_from_slice(&old[..start]);
+        if entry_length > 0 {
+            let value = &encoding;
+            ExtensionEntry { tag, id, value }.write_to(&mut bytes);
+        }
+        bytes.extend_from_slice(&old[end..]);
+        *self = Self::from_validated(bytes);
     }
 
     /// Appends the edits that turn `old` into `self`. They repeat no unchanged value.
     pub fn write_edits(&self, old: &Self, output: &mut Vec<u8>) {
         let pairs = join_by_key(old.list_values(), self.list_values());
-        let edits = Vec::from_iter(pairs.filter(|(_, old, new)| old != new));
+        let edits = SmallVec::<[_; 4]>::from_iter(pairs.filter(|(_, old, new)| old != new));
         varint::write(output, edits.len() as u64);
         for ((tag, id), _, value) in edits {
             output.push(tag);
@@ -198,15 +245,17 @@ impl Extensions {
         Ok(self.apply_edits(&edits))
     }
 
-    fn from_validated(bytes: Vec<u8>) -> Self {
+    fn from_validated(bytes: Buffer) -> Self {
         Self((!bytes.is_empty()).then(|| bytes.into()))
     }
 
+    #[inline]
     fn list_entries(&self) -> impl Iterator<Item = ExtensionEntry<'_>> {
-        let mut reader = ByteReader::new(self.as_bytes());
+        let mut bytes = self.as_bytes();
         std::iter::from_fn(move || {
-            (!reader.remaining().is_empty())
-                .then(|| ExtensionEntry::read_from(&mut reader).expect("the layout was validated"))
+            let entry;
+            (entry, bytes) = ExtensionEntry::split_first(bytes)?;
+            Some(entry)
         })
     }
 
@@ -225,7 +274,7 @@ impl Extensions {
             })
         };
         let lengths = entries().map(|entry| ExtensionEntry::FRAMING_BYTES + entry.value.len());
-        let mut bytes = Vec::with_capacity(lengths.sum());
+        let mut bytes = Buffer::with_capacity(lengths.sum());
         entries().for_each(|entry| entry.write_to(&mut bytes));
         Self::from_validated(bytes)
     }
@@ -284,11 +333,11 @@ mod tests {
     }
 
     fn encode_entries(entries: &[(u8, u64, &[u8])]) -> Vec<u8> {
-        let mut bytes = Vec::new();
+        let mut bytes = Buffer::new();
         for &(tag, id, value) in entries {
             ExtensionEntry { tag, id, value }.write_to(&mut bytes);
         }
-        bytes
+        bytes.into_vec()
     }
 
     proptest! {

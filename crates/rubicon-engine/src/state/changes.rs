@@ -10,6 +10,7 @@
 use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::columns::Columns;
+use super::extension_table::prefetch_extensions;
 use crate::{AccountState, prefetch::BATCH_LENGTH, varint};
 
 /// What a block does to the accounts.
@@ -33,6 +34,11 @@ pub(super) fn encode_changes<A: AccountState>(
     for position in 0..previous.len() {
         (previous.get(position + BATCH_LENGTH))
             .inspect(|&&(index, _)| columns.plain.prefetch(index));
+        if position.is_multiple_of(BATCH_LENGTH) {
+            let batch = previous[position..].iter().take(BATCH_LENGTH);
+            (batch.clone()).for_each(|(_, old)| prefetch_extensions(old.as_parts().1));
+            (columns.extensions).prefetch_accounts(batch.map(|&(index, _)| index));
+        }
         let (index, old) = &previous[position];
         let account: A = columns.get_account(*index);
         if account != *old {

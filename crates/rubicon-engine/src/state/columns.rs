@@ -14,7 +14,7 @@ use super::{
     AddressStore,
     address_book::{AddressBook, AddressUndo},
     describe_duplicate,
-    extension_table::{ExtensionTable, encode_leaf},
+    extension_table::ExtensionTable,
     nodes::NodeArray,
     plain::PlainColumn,
     tree::{ColumnTree, TreeUndo},
@@ -107,17 +107,26 @@ impl Columns {
         A::from_parts(self.plain.get(index), self.extensions.get(index).clone())
     }
 
-    /// Stores each account of `entries` at its index, and leaves the previous state in its place.
+    /// Stores each account of `entries` at its index, which must be distinct, and leaves the previous state in its place.
     pub fn swap_accounts<A: AccountState>(&mut self, entries: &mut [(u32, A)]) {
         let writer = (self.plain).start_writing(entries.iter().map(|&(index, _)| index));
+        let mut changes = Vec::new();
         for position in 0..entries.len() {
             (entries.get(position + BATCH_LENGTH)).inspect(|&&(index, _)| writer.prefetch(index));
+            if position.is_multiple_of(BATCH_LENGTH) {
+                let batch = entries[position..].iter().take(BATCH_LENGTH);
+                (self.extensions).prefetch_accounts(batch.map(|&(index, _)| index));
+            }
             let (index, account) = &mut entries[position];
             let (plain, extensions) = account.as_parts();
-            *account = A::from_parts(
-                writer.replace(*index, plain),
-                self.extensions.replace(*index, extensions),
-            );
+            let previous = self.extensions.get(*index).clone();
+            if previous != *extensions {
+                changes.push((*index, extensions.clone()));
+            }
+            *account = A::from_parts(writer.replace(*index, plain), previous);
+        }
+        if !changes.is_empty() {
+            self.extensions.store_changes(changes);
         }
     }
 
@@ -224,16 +233,10 @@ impl Columns {
                 .for_each(|(&index, input)| self.plain.copy_leaf(index, input));
             (upcoming.iter()).for_each(|&index| self.plain.prefetch_leaf(index));
             hash_blocks_into(&inputs.each_ref()[..batch.len()], &mut hashes);
-            for ((&index, input), &hash) in batch.iter().zip(&inputs).zip(&hashes) {
-                leaves.push(match self.extensions.get_leaf_accounts(index) {
-                    [] => Hash(hash),
-                    accounts => {
-                        let hashes = accounts.iter().map(|account| (account.index, account.hash));
-                        Hash::of(&encode_leaf(input, hashes))
-                    }
-                });
-            }
+            leaves.extend(hashes[..batch.len()].iter().copied().map(Hash));
         }
+        let copy_leaf = |index, input: &mut _| self.plain.copy_leaf(index, input);
+        (self.extensions).rehash_extended_leaves(&leaf_indexes, &mut leaves, copy_leaf);
         (leaf_indexes, leaves)
     }
 

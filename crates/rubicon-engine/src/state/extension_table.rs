@@ -4,10 +4,15 @@ use std::{ops::Range, sync::Arc};
 
 use rubicon_types::{
     Extensions, Hash,
-    state_tree::{LEAF_ACCOUNT_COUNT, PLAIN_LEAF_BYTES, hash_extensions},
+    batch_hash::hash_blocks_into,
+    state_tree::{LEAF_ACCOUNT_COUNT, PLAIN_LEAF_BYTES},
 };
 
-const GROUP_LENGTH: u32 = 256;
+use crate::prefetch::{BATCH_LENGTH, prefetch};
+
+const LEAF_LENGTH: u32 = LEAF_ACCOUNT_COUNT as u32;
+const GROUP_LEAF_COUNT: u32 = 16;
+const EXTENDED_LEAF_BYTES: usize = PLAIN_LEAF_BYTES + LEAF_ACCOUNT_COUNT * size_of::<Hash>();
 
 #[derive(Clone, Debug)]
 pub(crate) struct ExtendedAccount {
@@ -17,83 +22,191 @@ pub(crate) struct ExtendedAccount {
     pub hash: Hash,
 }
 
+/// The accounts with extensions in one leaf.
+#[derive(Clone, Debug, Default)]
+struct Leaf {
+    /// Bit N is set if the leaf's account N has any.
+    mask: u32,
+    /// By ascending index.
+    accounts: Vec<ExtendedAccount>,
+}
+
+impl Leaf {
+    /// The position of the account at `index` in `accounts`, or else where it would be inserted.
+    #[inline]
+    fn find_position(&self, index: u32) -> Result<usize, usize> {
+        let bit = 1 << (index % LEAF_LENGTH);
+        let position = (self.mask & (bit - 1)).count_ones() as usize;
+        (self.mask & bit != 0).then_some(position).ok_or(position)
+    }
+}
+
+/// `account_count` is next to the reference count.
+#[derive(Clone, Debug, Default)]
+#[repr(C)]
+struct Group {
+    account_count: u32,
+    leaves: [Leaf; GROUP_LEAF_COUNT as usize],
+}
+
 /// Clones share the groups until one of them changes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ExtensionTable {
-    /// For each [`GROUP_LENGTH`] accounts, those with extensions, by ascending index.
-    groups: Vec<Option<Arc<Vec<ExtendedAccount>>>>,
+    /// One for each [`GROUP_LEAF_COUNT`] leaves.
+    groups: Vec<Option<Arc<Group>>>,
 }
 
 impl ExtensionTable {
     #[inline]
-    fn get_group(&self, index: u32) -> Option<&[ExtendedAccount]> {
-        Some(self.groups.get((index / GROUP_LENGTH) as usize)?.as_ref()?)
+    fn get_leaf(&self, leaf_index: u32) -> Option<&Leaf> {
+        let group = self.groups.get((leaf_index / GROUP_LEAF_COUNT) as usize)?;
+        Some(&group.as_ref()?.leaves[(leaf_index % GROUP_LEAF_COUNT) as usize])
+    }
+
+    #[inline]
+    fn find_account(&self, index: u32) -> Option<&ExtendedAccount> {
+        let leaf = self.get_leaf(index / LEAF_LENGTH)?;
+        Some(&leaf.accounts[leaf.find_position(index).ok()?])
     }
 
     #[inline]
     pub fn get(&self, index: u32) -> &Extensions {
-        let find_account = |group: &'_ [ExtendedAccount]| {
-            (group.binary_search_by_key(&index, |account| account.index)).ok()
-        };
-        (self.get_group(index))
-            .and_then(|group| Some(&group[find_account(group)?].extensions))
-            .unwrap_or(Extensions::NONE)
+        (self.find_account(index)).map_or(Extensions::NONE, |account| &account.extensions)
     }
 
-    /// Sets the extensions of the account at `index`, and returns its previous ones.
+    /// Loads what [`get`](Self::get) reads for a few dozen `indexes`, one level of pointers at a time, so
+    /// that their cache misses overlap.
     #[inline]
-    pub fn replace(&mut self, index: u32, extensions: &Extensions) -> Extensions {
-        let previous = self.get(index).clone();
-        if previous != *extensions {
-            self.set(index, extensions);
+    pub fn prefetch_accounts(&self, indexes: impl Iterator<Item = u32> + Clone) {
+        if self.groups.is_empty() {
+            return;
         }
-        previous
+        let leaves = indexes
+            .clone()
+            .filter_map(|index| self.get_leaf(index / LEAF_LENGTH));
+        if leaves.clone().map(prefetch).count() > 0 {
+            leaves.for_each(|leaf| prefetch(&leaf.accounts[..]));
+            let accounts = indexes.filter_map(|index| self.find_account(index));
+            accounts.for_each(|account| prefetch_extensions(&account.extensions));
+        }
     }
 
-    #[cold]
-    fn set(&mut self, index: u32, extensions: &Extensions) {
-        if !extensions.is_empty() {
-            return self.insert(ExtendedAccount {
-                index,
-                extensions: extensions.clone(),
-                hash: hash_extensions(extensions.as_bytes()),
-            });
+    /// Sets the extensions of the account at `index`.
+    pub fn replace(&mut self, index: u32, extensions: &Extensions) {
+        if self.get(index) != extensions {
+            self.store_changes(vec![(index, extensions.clone())]);
         }
-        let slot = &mut self.groups[(index / GROUP_LENGTH) as usize];
-        if let Some(group) = slot {
-            Arc::make_mut(group).retain(|account| account.index != index);
+    }
+
+    /// Sets the extensions at each index of `changes`, and hashes them together.
+    pub fn store_changes(&mut self, changes: Vec<(u32, Extensions)>) {
+        let encodings = changes.iter().map(|(_, extensions)| extensions.as_bytes());
+        let encodings = Vec::from_iter(encodings.filter(|bytes| !bytes.is_empty()));
+        let mut hashes = Hash::of_many(&[], &encodings).into_iter();
+        for batch in changes.chunks(BATCH_LENGTH) {
+            let indexes = batch
+                .iter()
+                .map(|&(index, _)| index / LEAF_LENGTH / GROUP_LEAF_COUNT);
+            let groups = indexes.filter_map(|index| self.groups.get(index as usize)?.as_ref());
+            groups.for_each(|group| prefetch(&group.account_count));
+            for (index, extensions) in batch {
+                let account = (!extensions.is_empty()).then(|| ExtendedAccount {
+                    index: *index,
+                    extensions: extensions.clone(),
+                    hash: hashes.next().expect("each encoding has a hash"),
+                });
+                self.replace_entry(*index, account);
+            }
         }
-        slot.take_if(|group| group.is_empty());
     }
 
     /// Adds `account`, in place of any with its index.
     pub fn insert(&mut self, account: ExtendedAccount) {
-        let group_index = (account.index / GROUP_LENGTH) as usize;
+        self.replace_entry(account.index, Some(account));
+    }
+
+    fn replace_entry(&mut self, index: u32, account: Option<ExtendedAccount>) {
+        let leaf_index = index / LEAF_LENGTH;
+        let group_index = (leaf_index / GROUP_LEAF_COUNT) as usize;
         (self.groups).resize(self.groups.len().max(group_index + 1), None);
         let group = Arc::make_mut(self.groups[group_index].get_or_insert_default());
-        match group.binary_search_by_key(&account.index, |account| account.index) {
-            Ok(position) => group[position] = account,
-            Err(position) => group.insert(position, account),
+        let leaf = &mut group.leaves[(leaf_index % GROUP_LEAF_COUNT) as usize];
+        let bit = 1 << (index % LEAF_LENGTH);
+        match (leaf.find_position(index), account) {
+            (Ok(position), Some(account)) => leaf.accounts[position] = account,
+            (Ok(position), None) => {
+                (leaf.mask, group.account_count) = (leaf.mask ^ bit, group.account_count - 1);
+                leaf.accounts.remove(position);
+            }
+            (Err(position), Some(account)) => {
+                (leaf.mask, group.account_count) = (leaf.mask ^ bit, group.account_count + 1);
+                leaf.accounts.reserve_exact(1);
+                leaf.accounts.insert(position, account);
+            }
+            (Err(_), None) => {}
+        }
+        if leaf.mask == 0 {
+            leaf.accounts = Vec::new();
+        }
+        if group.account_count == 0 {
+            self.groups[group_index] = None;
         }
     }
 
     /// The accounts with extensions at `indexes`, ascending.
     pub fn list_accounts(&self, indexes: Range<u32>) -> impl Iterator<Item = &ExtendedAccount> {
-        (indexes.start / GROUP_LENGTH..indexes.end.div_ceil(GROUP_LENGTH))
-            .filter_map(|group_index| self.get_group(group_index * GROUP_LENGTH))
-            .flatten()
+        (indexes.start / LEAF_LENGTH..indexes.end.div_ceil(LEAF_LENGTH))
+            .flat_map(|leaf_index| self.get_leaf_accounts(leaf_index))
             .filter(move |account| indexes.contains(&account.index))
     }
 
     /// The accounts with extensions in the leaf at `leaf_index`.
     #[inline]
     pub fn get_leaf_accounts(&self, leaf_index: u32) -> &[ExtendedAccount] {
-        let get_leaf_index = |account: &ExtendedAccount| account.index / LEAF_ACCOUNT_COUNT as u32;
-        (self.get_group(leaf_index * LEAF_ACCOUNT_COUNT as u32)).map_or(&[], |group| {
-            &group[group.partition_point(|account| get_leaf_index(account) < leaf_index)
-                ..group.partition_point(|account| get_leaf_index(account) <= leaf_index)]
-        })
+        self.get_leaf(leaf_index).map_or(&[], |leaf| &leaf.accounts)
     }
+
+    /// `leaves` has the hash of the plain parts of each of `leaf_indexes`. This replaces those of the leaves
+    /// with extensions, whose plain parts `copy_plain_parts` writes.
+    pub fn rehash_extended_leaves(
+        &self,
+        leaf_indexes: &[u32],
+        leaves: &mut [Hash],
+        copy_plain_parts: impl Fn(u32, &mut [u8; PLAIN_LEAF_BYTES]),
+    ) {
+        let extended = (leaf_indexes.iter().zip(leaves))
+            .map(|(&index, leaf)| (index, self.get_leaf_accounts(index), leaf));
+        let mut extended = Vec::from_iter(extended.filter(|(_, accounts, _)| !accounts.is_empty()));
+        for batch in extended.chunks_mut(BATCH_LENGTH) {
+            batch
+                .iter()
+                .for_each(|(_, accounts, _)| prefetch(*accounts));
+            let mut inputs = [[0; EXTENDED_LEAF_BYTES]; BATCH_LENGTH];
+            for ((index, ..), input) in batch.iter().zip(&mut inputs) {
+                copy_plain_parts(
+                    *index,
+                    input.first_chunk_mut().expect("the plain parts come first"),
+                );
+            }
+            for ((_, accounts, _), input) in batch.iter().zip(&mut inputs) {
+                (accounts.iter())
+                    .for_each(|account| write_hash(input, account.index, account.hash));
+            }
+            let mut hashes = [[0; 32]; BATCH_LENGTH];
+            hash_blocks_into(&inputs.each_ref()[..batch.len()], &mut hashes);
+            (batch.iter_mut().zip(hashes)).for_each(|((.., leaf), hash)| **leaf = Hash(hash));
+        }
+    }
+}
+
+/// Starts loading the bytes of `extensions`, if they are short.
+#[inline]
+pub(crate) fn prefetch_extensions(extensions: &Extensions) {
+    extensions.get_allocation().into_iter().for_each(prefetch);
+}
+
+fn write_hash(leaf: &mut [u8], index: u32, hash: Hash) {
+    leaf[PLAIN_LEAF_BYTES..].as_chunks_mut().0[index as usize % LEAF_ACCOUNT_COUNT] = hash.0;
 }
 
 /// The input of the leaf with `plain_parts`. `hashes` has the index and hash of each of its accounts with extensions.
@@ -103,8 +216,8 @@ pub(crate) fn encode_leaf(
 ) -> Vec<u8> {
     let mut leaf = plain_parts.to_vec();
     for (index, hash) in hashes {
-        leaf.resize(PLAIN_LEAF_BYTES + LEAF_ACCOUNT_COUNT * size_of::<Hash>(), 0);
-        leaf[PLAIN_LEAF_BYTES..].as_chunks_mut().0[index as usize % LEAF_ACCOUNT_COUNT] = hash.0;
+        leaf.resize(EXTENDED_LEAF_BYTES, 0);
+        write_hash(&mut leaf, index, hash);
     }
     leaf
 }

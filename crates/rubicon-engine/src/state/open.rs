@@ -65,6 +65,7 @@ impl<A: AccountState> OpenAccounts<'_, A> {
             (columns.book).find_batch(addresses, usize::MAX, indexes, |index| {
                 columns.plain.prefetch(index)
             });
+            (columns.extensions).prefetch_accounts(indexes.iter().copied());
             accounts.extend(addresses.iter().zip(indexes).map(|(address, index)| {
                 if *index == NO_INDEX {
                     *index = *created_indexes.get(address)?;

@@ -47,6 +47,7 @@ impl HoldTerms {
 impl ActionRules<'_> for HoldTerms {
     const NAME: &'static str = "authorize";
 
+    #[inline(always)]
     fn read_from(reader: &mut ByteReader<'_>) -> Result<Self, DecodeError> {
         Ok(Self {
             payee: Address(*reader.read_array()?),
@@ -105,6 +106,7 @@ pub(super) struct Capture<'a>(Hash, &'a [[u8; RECIPIENT_BYTES]]);
 impl<'a> ActionRules<'a> for Capture<'a> {
     const NAME: &'static str = "capture";
 
+    #[inline(always)]
     fn read_from(reader: &mut ByteReader<'a>) -> Result<Self, DecodeError> {
         let hold_id = Hash(*reader.read_array()?);
         Ok(Self(hold_id, read_recipients(reader, 1)?))
