@@ -54,3 +54,26 @@ the customer's own payments for the price of one fee per two ticks. Instead at m
 ## Refunds
 
 The index row of a refund is keyed by the refunding account and the named payment, and a trace reads the rows of that payment's recipients. So nobody else can add to a trace, and split indexers need no new call.
+
+## Speed
+
+All figures are from a shared machine with a load average of 50 to 70. A step is an authorization or a capture.
+
+A plain payment keeps its bytes. Under callgrind, `validator_loop` (2 shards, 20,000 accounts, Zipf, no signatures) took 526.2 million instructions before these actions, 529.2 million with them, and 523.6 million after the changes below.
+
+A purchase gives the payer's account an extension and takes it away again. The state's table of extensions was made for rare ones. `validator_loop` in release, 16 shards of 312,000 accounts:
+
+| Change | Plain payment | Step |
+|---|---|---|
+| First version | 1,287 ns | 5,871 ns |
+| A mask of extended accounts per leaf, prefetching, leaves hashed in batches, and short extensions stored inline | 1,382 ns | 3,123 ns |
+| Extensions hashed in batches, and a hand-written decoder of holds | 1,285 ns | 2,956 ns |
+
+A hold's counter address without a hash would save about 3% of a step, and was not built.
+
+A batch first carried these payments uncompressed, about 460 bytes per purchase. Their rows now use the fields of a plain transfer.
+
+Before these changes, `rubicon bench` in a development build (4 shards, 4 validators) settled 10,000 purchases per second at a p99 of 0.98 s per authorization and 1.5 s per capture.
+The servers used 84.5 µs of CPU per step, and 61.5 µs per plain payment. At 20,000 purchases per second the p99 was 1.88 s, against 1.48 s for 40,000 plain payments.
+
+The target was half of the plain rate in purchases, so a step may cost no more than a plain payment. It is not met, and `workloads/cards.toml` has not run at full size.
