@@ -1,20 +1,21 @@
 //! Times the engine's share of a validator's work: every shard's blocks in interleaved pieces, with real slices between them.
 //!
-//! `cargo run --release -p rubicon-ledger --example validator_loop -- SHARDS ACCOUNTS_PER_SHARD zipf|uniform|new TICKS`
+//! `cargo run --release -p rubicon-ledger --example validator_loop -- SHARDS ACCOUNTS_PER_SHARD zipf|uniform|new|cards TICKS`
 //!
 //! Each block has 11,250 payments, as at 1.2 million payments/s on 64 shards. It prints each step's median time per payment.
+//! With `cards`, half of them are authorizations, and half capture those of eight ticks before.
 //! Set `MIMALLOC_PURGE_DELAY=-1` to keep freed memory, as the servers do.
 
-use std::{sync::Arc, time::Instant};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_engine::{InboundQueue, InboundSlice, QueueInputs, Segment};
 use rubicon_ledger::{
-    Account, ActionKind, OpeningRule, Payments, PaymentsBlock, PaymentsEngine, PaymentsState,
-    SignedPayment, decode_payments, find_public_key,
+    Account, Action, ActionKind, HoldTerms, OpeningRule, PaymentContent, Payments, PaymentsBlock,
+    PaymentsEngine, PaymentsState, Recipient, SignedPayment, decode_payments, find_public_key,
 };
-use rubicon_types::{Address, EpochConfig, Hash, ShardId};
+use rubicon_types::{Address, EpochConfig, Hash, ShardId, Signature};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -24,6 +25,7 @@ const PIECE_PAYMENT_COUNT: usize = 1125;
 /// The pieces that run before the queue.
 const LEADING_PIECE_COUNT: usize = 4;
 const EXPIRY_MS: u64 = 50_000;
+const CAPTURE_DELAY_TICKS: usize = 8;
 const STEPS: [&str; 5] = ["decode", "externals", "queue", "finish", "free"];
 
 struct Traffic {
@@ -32,6 +34,8 @@ struct Traffic {
     /// The Zipf exponents of senders and recipients.
     exponents: (f64, f64),
     has_new_recipients: bool,
+    /// With `cards`: each shard's captures that are not yet sent.
+    captures: Option<Vec<VecDeque<SignedPayment>>>,
     random: StdRng,
     sequence: u64,
 }
@@ -56,6 +60,13 @@ impl Traffic {
                 false => self.addresses[recipient % shard_count][recipient / shard_count],
             };
             self.sequence += 1;
+            if let Some(captures) = &mut self.captures {
+                let payer = self.addresses[shard][sender];
+                let payment =
+                    create_card_payment(&mut captures[shard], payer, recipient, self.sequence);
+                batch.extend_from_slice(payment.as_bytes());
+                continue;
+            }
             // Version 1 with `allow_gaps`, no reference, one transfer and a signature of zeros.
             batch.extend([1, 1]);
             batch.extend(self.addresses[shard][sender].0);
@@ -71,6 +82,50 @@ impl Traffic {
         }
         batch.into()
     }
+}
+
+/// The oldest of `captures` if it is due, or else an authorization, whose capture joins them.
+fn create_card_payment(
+    captures: &mut VecDeque<SignedPayment>,
+    payer: Address,
+    payee: Address,
+    sequence: u64,
+) -> SignedPayment {
+    let open_count = CAPTURE_DELAY_TICKS * PIECE_COUNT * PIECE_PAYMENT_COUNT / 2;
+    if captures.len() > open_count {
+        return captures.pop_front().expect("a capture is due");
+    }
+    let seal = |action, sequence, signers: &[Address]| {
+        let content = PaymentContent {
+            sender: payer,
+            sequence,
+            allow_gaps: signers.is_empty(),
+            uses_key_sequence: false,
+            max_fee: None,
+            nonce: None,
+            expires_at_ms: EXPIRY_MS,
+            reference: Vec::new(),
+            action,
+        };
+        (content.seal_with_signers(&Hash::ZERO, signers, |_| [Signature([0; 64])]))
+            .expect("the content is valid")
+    };
+    let terms = HoldTerms {
+        payee,
+        amount: 1000,
+        duration_s: 60,
+        capture_keys: None,
+    };
+    let authorization = seal(Action::Authorize(terms), sequence, &[]);
+    let capture = Action::Capture {
+        hold_id: *authorization.id(),
+        recipient: Recipient {
+            address: payee,
+            amount: 800,
+        },
+    };
+    captures.push_back(seal(capture, 0, &[payee]));
+    authorization
 }
 
 struct Replica {
@@ -212,6 +267,7 @@ fn main() {
             (0.0, 0.0)
         },
         has_new_recipients: mode == "new",
+        captures: (mode == "cards").then(|| vec![VecDeque::new(); shard_count]),
         random,
         sequence: 0,
     };
@@ -225,7 +281,11 @@ fn main() {
         let batches = (0..PIECE_COUNT).map(create_batches).collect();
         let times_s = run_tick(&mut replicas, batches, tick);
         // The first tick has no credits, and the second still grows the heap.
-        samples.extend((tick > 2).then_some(times_s));
+        let warmup_tick_count = 2 + traffic
+            .captures
+            .as_ref()
+            .map_or(0, |_| CAPTURE_DELAY_TICKS / 2);
+        samples.extend((tick > warmup_tick_count as u64).then_some(times_s));
     }
     let convert_to_ns =
         |time_s: f64| time_s * 1e9 / (shard_count * PIECE_COUNT * PIECE_PAYMENT_COUNT) as f64;
