@@ -41,9 +41,9 @@ impl Voter {
 
 /// Takes the blocks of a collator's shards to the master chain. Cheap to clone.
 #[derive(Clone)]
-pub struct Certifier(Mailbox);
+pub struct Submitter(Mailbox);
 
-impl Certifier {
+impl Submitter {
     /// Submits a block whose record this process has stored durably.
     /// From now on the block can become final, until another one is final at its height.
     pub fn submit_header(&self, header: Header) {
@@ -253,12 +253,12 @@ impl MasterChain {
         Voter(self.mailbox.clone())
     }
 
-    /// Starts the certification of a collator's blocks. Call it once, and keep reading the events.
-    pub fn start_certifier(&self) -> (Certifier, mpsc::Receiver<OwnerEvent>) {
+    /// Starts the submission of a collator's blocks. Call it once, and keep reading the events.
+    pub fn start_submitter(&self) -> (Submitter, mpsc::Receiver<OwnerEvent>) {
         let (sender, receiver) = mpsc::channel(MAX_QUEUED_OWNER_EVENTS);
         let mailbox = self.mailbox.clone();
         mailbox.send_input(Input::OwnerSubscribed(sender));
-        (Certifier(mailbox), receiver)
+        (Submitter(mailbox), receiver)
     }
 
     /// Sends `readiness` to the leader, and to each new one within a tick.

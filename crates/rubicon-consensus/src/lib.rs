@@ -53,7 +53,7 @@ pub use clock::ClockRecord;
 use committed::CommittedChain;
 use driver::{ReplicaLink, ValidatorParts, run_journal_pruning};
 pub use epochs::{APPROVAL_MARKER_FILE, StoredEpochs, append_epoch_starts, read_epoch_starts};
-pub use handle::{Certifier, MasterChain, Voter};
+pub use handle::{MasterChain, Submitter, Voter};
 pub use history::{StoredHeights, read_stored_blocks};
 use known_epochs::KnownEpochs;
 use machine::Event;

@@ -8,7 +8,7 @@ use futures::{
     future::{BoxFuture, OptionFuture},
     stream::FuturesUnordered,
 };
-use rubicon_consensus::{Certifier, Voter};
+use rubicon_consensus::{Submitter, Voter};
 use rubicon_engine::Application;
 use rubicon_master::{MasterState, OwnerEvent, OwnerFault, Readiness, Vote};
 use rubicon_network::Channel;
@@ -60,7 +60,7 @@ pub(crate) enum Message {
 #[derive(Clone)]
 pub(crate) enum VotePath {
     Verifier(Voter),
-    Collator(Certifier),
+    Collator(Submitter),
 }
 
 pub(crate) struct Driver<A: Application> {
@@ -454,15 +454,15 @@ impl<A: Application> Driver<A> {
                         .send(recipient, Channel::Proposal, message.clone());
                 }
             }
-            Action::SendVote(_, header) => {
+            Action::SendVote(header) => {
                 if let VotePath::Verifier(voter) = &self.vote_path {
                     voter.report_stored_block(&header);
                     process.capacity.record_vote();
                 }
             }
             Action::SubmitHeader(header) => {
-                if let VotePath::Collator(certifier) = &self.vote_path {
-                    certifier.submit_header(Header::clone(&header));
+                if let VotePath::Collator(submitter) = &self.vote_path {
+                    submitter.submit_header(Header::clone(&header));
                 }
             }
             Action::SubmitReadiness {

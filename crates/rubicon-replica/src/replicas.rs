@@ -75,8 +75,8 @@ impl<A: Application> Replicas<A> {
                 (VotePath::Verifier(process.master.start_voter(signer)), None)
             }
             ReplicaRole::Collator => {
-                let (certifier, events) = process.master.start_certifier();
-                (VotePath::Collator(certifier), Some(events))
+                let (submitter, events) = process.master.start_submitter();
+                (VotePath::Collator(submitter), Some(events))
             }
         };
         let replicas = Self {

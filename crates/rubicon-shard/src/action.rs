@@ -55,8 +55,8 @@ pub enum Action<B> {
     },
     /// Make the log durable, and with it the block built for this proposal in this epoch. Completed by `LogSynced`.
     SyncLog(ProposalId, u32),
-    /// Vote for a block of this owner. It was built here, its signatures are valid, and it is durable.
-    SendVote(NodeId, Arc<Header>),
+    /// Vote for a block. It was built here, its signatures are valid, and it is durable.
+    SendVote(Arc<Header>),
     /// Take externals from the mempool. Completed by `ExternalsTaken`, before any other event.
     TakeExternals(BlockSpace),
     /// Put the externals of abandoned blocks back at the head of the mempool, in this order.

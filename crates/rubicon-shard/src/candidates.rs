@@ -155,8 +155,8 @@ pub(crate) struct Candidates<B> {
     last_sealed: Option<Proposal>,
     /// The latest ids that have had a draft. One that was replaced does not start again.
     draft_ids: BTreeSet<ProposalId>,
-    /// The owner and header of each verified block that was replaced while it waited for its sync.
-    unsynced_blocks: BTreeMap<ProposalId, (NodeId, Arc<Header>)>,
+    /// The header of each verified block that was replaced while it waited for its sync.
+    unsynced_blocks: BTreeMap<ProposalId, Arc<Header>>,
 }
 
 impl<B: BatchSummary> Candidates<B> {
@@ -262,7 +262,7 @@ impl<B: BatchSummary> Candidates<B> {
         while let Some(entry) = self.entries.pop_back_if(is_replaced) {
             if let (Stage::Built(header), SignatureCheck::Passed) = (entry.stage, entry.signatures)
             {
-                (self.unsynced_blocks).insert(entry.proposal.id(), (entry.owner, header));
+                (self.unsynced_blocks).insert(entry.proposal.id(), header);
             }
         }
         if self.entries.len() > MAX_UNFINALIZED_BLOCKS {
@@ -281,11 +281,11 @@ impl<B: BatchSummary> Candidates<B> {
     ) {
         let block = self.unsynced_blocks.remove(&id);
         self.unsynced_blocks.retain(|&other_id, _| other_id > id);
-        if let Some((owner, header)) = block
+        if let Some(header) = block
             && header.epoch == epoch
             && header.chain_time_ms <= context.now.chain_ms
         {
-            context.push_action(Action::SendVote(owner, header));
+            context.push_action(Action::SendVote(header));
         }
     }
 
@@ -293,7 +293,7 @@ impl<B: BatchSummary> Candidates<B> {
         if let Some(candidate) = self.find_by_id(id)
             && let Stage::Voted(header) = &candidate.stage
         {
-            context.push_action(Action::SendVote(candidate.owner, header.clone()));
+            context.push_action(Action::SendVote(header.clone()));
         }
     }
 
@@ -330,6 +330,6 @@ impl<B: BatchSummary> Candidates<B> {
 
     pub fn remove_final(&mut self, final_height: u64) {
         (self.entries).retain(|entry| entry.proposal.height > final_height);
-        (self.unsynced_blocks).retain(|_, (_, header)| header.height > final_height);
+        (self.unsynced_blocks).retain(|_, header| header.height > final_height);
     }
 }

@@ -48,7 +48,7 @@ pub(crate) fn request_vote<B>(context: &mut Context<B>, candidate: &mut Candidat
         return false;
     }
     context.record_phase("voted", header.chain_time_ms);
-    context.push_action(Action::SendVote(candidate.owner, header.clone()));
+    context.push_action(Action::SendVote(header.clone()));
     candidate.stage = Stage::Voted(header.clone());
     true
 }

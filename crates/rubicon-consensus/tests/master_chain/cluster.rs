@@ -456,7 +456,7 @@ async fn produce_headers(
     shard: u16,
     observations: Arc<Mutex<Observations>>,
 ) {
-    let (certifier, mut events) = chain.start_certifier();
+    let (submitter, mut events) = chain.start_submitter();
     runtime.spawn(
         "events",
         async move { while events.recv().await.is_some() {} },
@@ -473,7 +473,7 @@ async fn produce_headers(
             &observations,
         );
         (observations.lock().voters.values()).for_each(|voter| voter.report_stored_block(&header));
-        certifier.submit_header(header);
+        submitter.submit_header(header);
     }
 }
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use rubicon_consensus::{Certifier, Voter};
+use rubicon_consensus::{Submitter, Voter};
 use rubicon_master::{CertifiedHeader, OwnerEvent, VoteSigner};
 use rubicon_network::{Channel, simulated::LinkConditions};
 use rubicon_runtime::{SimulatedContext, simulate};
@@ -22,7 +22,7 @@ const TICK_COUNT: usize = 33;
 struct Shards {
     cluster: Cluster,
     voters: Vec<Voter>,
-    certifiers: Vec<Certifier>,
+    submitters: Vec<Submitter>,
     events: Arc<Mutex<Vec<OwnerEvent>>>,
 }
 
@@ -37,19 +37,19 @@ impl Shards {
             cluster.get_chain(node).start_voter(signer)
         };
         let events = Arc::<Mutex<Vec<_>>>::default();
-        let start_certifier = |index| {
+        let start_submitter = |index| {
             let chain = cluster.get_chain(cluster.get_collator(index));
-            let ((certifier, mut receiver), events) = (chain.start_certifier(), events.clone());
+            let ((submitter, mut receiver), events) = (chain.start_submitter(), events.clone());
             cluster.runtime.spawn("events", async move {
                 while let Some(event) = receiver.recv().await {
                     events.lock().push(event);
                 }
             });
-            certifier
+            submitter
         };
         let shards = Self {
             voters: (0..validator_count).map(start_voter).collect(),
-            certifiers: (0..2).map(start_certifier).collect(),
+            submitters: (0..2).map(start_submitter).collect(),
             events,
             cluster,
         };
@@ -75,7 +75,7 @@ impl Shards {
                     voter.report_stored_block(&header);
                 }
             }
-            self.certifiers[shard % 2].submit_header(header);
+            self.submitters[shard % 2].submit_header(header);
         }
         tick_ms
     }
