@@ -19,6 +19,19 @@ A vote lists up to four unfinalized blocks per shard, and replaces its signer's 
 | Who may report support | Any validator: one faulty validator could mislead every owner for ever | Those that the owner has sent the header |
 | A false report | Resending every 250 ms regardless: 38,000 messages per second in a stall | Resending to all once per tick while verifiers would accept the proposal, and giving up after 1.2 s of omission |
 
+## Cost
+
+`certificate_cost` with 150 validators and 64 shards: the dev profile on a shared machine, and the fastest of nine runs. Each row has 150 votes, and one signature check for each.
+
+| Ticks in one master block | Leader, ms | Each voter, ms | Bundle, bytes |
+|---|---|---|---|
+| 1 | 7.3 | 1.3 | 10,566 |
+| 2 | 12.1 | 2.0 | 13,592 |
+| 4 | 24.4 | 3.8 | 19,480 |
+
+So a late tick costs less than a timely one, apart from its 64 unsigned reports per collector. The tests of three traps failed when their mistakes were planted: ancestors without
+their own votes, a leader that waits for a block that names its height, and a window that counts waits for the master chain.
+
 ## Failover without the inclusion duty
 
 The deadline no longer moves a shard by itself, because leaders decide what becomes final. A verifier votes against an owner that answers its probes once the master state shows it
