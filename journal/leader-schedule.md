@@ -56,7 +56,10 @@ The price is that `2f` peers must deny, so a wiped validator also waits if one o
 
 ## Checks
 
-350 random seeds from 900000 passed, with the schedule and cumulative votes. With each rule disabled, these tests failed:
+350 random seeds from 900000 passed, with the schedule and cumulative votes. Of the larger model checks, the four with two views and two faults of one validator passed, with up to 750,000 states.
+Those with three views, or with two views and two lost disks, had no result after 15 minutes on a shared machine: a view can now be both notarized and nullified in more orders.
+
+With each rule disabled, these tests failed:
 
 | Rule | Test |
 |---|---|
