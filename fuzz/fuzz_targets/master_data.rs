@@ -25,7 +25,7 @@ fn check_input(bytes: &[u8]) {
         // A leader's proposal is applied before any signature in it is checked.
         let _ = MasterState::genesis(&GENESIS).apply(&epoch.config, &entry.block);
         let _ = PENDING_STATE.apply(&epoch.config, &entry.block);
-        Committees::new(epoch).retain_valid(entry.block.headers);
+        let _ = Committees::new(epoch).verify_bundle(&entry.block);
     }
     if let Some(proof) = decode_canonical::<StateProof>(bytes) {
         let _ = proof.verify_state(&VERIFIER);
