@@ -206,7 +206,9 @@ impl<A: Application> AdmissionPipeline<A> {
                 let unknown_sender = Refusal::new(Reason::UnknownSender, 2 * TICK_MS);
                 dispatcher.refuse_submission(submission, check.refusal.unwrap_or(unknown_sender));
             }
-            (Resolution::Undecided, _) | (Resolution::Executed(_), None) => self.queue_recheck(
+            // Those answers show a payment of the sender, which an unverified external must not get.
+            (Resolution::Undecided, _)
+            | (Resolution::Executed(_) | Resolution::Displaced { .. }, None) => self.queue_recheck(
                 Check {
                     refusal: Some(OVERLOADED),
                     ..check

@@ -23,7 +23,7 @@ use rubicon_client::{
     proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
 };
 use rubicon_ledger::SignedPayment;
-use rubicon_listener::{Acceptor, Caller, PortConfig, TlsError};
+use rubicon_listener::{Acceptor, Caller, PortConfig, ReadAccess, TlsError};
 use tokio::net::TcpListener;
 
 use crate::{
@@ -158,9 +158,12 @@ impl Gateway {
         let (client, locator) = (&self.0.client, PaymentLocator::from_payment(payment));
         let status = client.get_status(&locator);
         let status = tokio::time::timeout(STATUS_AFTER_TIMEOUT, status).await;
-        client.complete_result(
-            payment,
-            status.ok().and_then(Result::ok).unwrap_or_default(),
-        )
+        // No owner has checked the signatures, so `payment` may be forged to learn another's id.
+        let is_readable = |result: &PaymentResult| {
+            result.superseding_id.is_empty()
+                || ReadAccess::authorize_account(&payment.sender().0).is_ok()
+        };
+        let result = status.ok().and_then(Result::ok).filter(is_readable);
+        client.complete_result(payment, result.unwrap_or_default())
     }
 }
