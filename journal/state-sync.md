@@ -54,3 +54,9 @@ In one run with two shards of 2 million accounts at 8,000 payments/s, on the sam
 - A replica keeps its old state until the new one is complete. That is 29 bytes per account for one or two shards, so over 256 MiB from 9 million accounts in a shard. Dropping it first needs a way back to the disk's state when a download fails.
 - A needed verifier behind three times its steady traffic now catches up 27 s of blocks in 29 s, without a duplicate response, while the owners' repeated proposals take half of its link. Those proposals then keep the shard stalled, so that known issue stays.
 - The effect of a download on others' latency has not been measured on real links.
+
+## A record far above its estimate
+
+`snapshot_is_downloaded_although_a_chunk_takes_over_five_seconds` failed once another change had moved its schedule. The newest block was idle, so the request for records reserved a few kilobytes,
+but one missed record had 3.5 MB. At 330 kB/s it was overdue at once, every provider was asked for a copy, and those kept the link full for over 90 s.
+A request now names the largest record that it accepts, and the replica otherwise downloads the state, which comes in pieces. Records in pieces would be better, and are not built.

@@ -149,6 +149,8 @@ pub enum Request {
         last_height: u64,
         /// The response takes no further record once it is this large.
         max_bytes: u64,
+        /// A provider that would have to send a larger record sends none.
+        max_record_bytes: u64,
     },
 }
 

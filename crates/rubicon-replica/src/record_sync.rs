@@ -25,6 +25,8 @@ const MIN_STATE_BYTES: u64 = 2 << 20;
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// Peers keep their change files equally long, so a search asks no more than these.
 const MAX_PROVIDER_COUNT: usize = 16;
+/// A record may exceed both its estimate and the download window by this factor.
+const MAX_OVERSIZE_FACTOR: u64 = 3;
 
 /// Returns the new tip, unless downloading the state is cheaper or no peer has the records.
 pub(crate) async fn sync_by_records(
@@ -88,6 +90,8 @@ async fn fetch_records(
         first_height: *heights.start(),
         last_height: *heights.end(),
         max_bytes,
+        // A far larger response than reserved would be overdue, and its copies would fill a slow link.
+        max_record_bytes: MAX_OVERSIZE_FACTOR * block_bytes.max(peers.get_window_bytes()),
     };
     let fetch = |peer| peers.request_from(peer, &request, demand);
     let validate = |records: Vec<Bytes>| {

@@ -173,9 +173,15 @@ impl<'a, A: Application> RequestHandler<'a, A> {
                 first_height,
                 last_height,
                 max_bytes,
+                max_record_bytes,
             } => encode_response(
-                self.read_records(shard, first_height..=last_height, max_bytes)
-                    .await,
+                self.read_records(
+                    shard,
+                    first_height..=last_height,
+                    max_bytes,
+                    max_record_bytes,
+                )
+                .await,
             ),
             Request::MasterBlocks { heights } => {
                 let master = &self.process.master;
@@ -271,6 +277,7 @@ impl<'a, A: Application> RequestHandler<'a, A> {
         shard: ShardId,
         heights: RangeInclusive<u64>,
         max_bytes: u64,
+        max_record_bytes: u64,
     ) -> Result<Vec<Bytes>, Failure> {
         let chain = &self.shards.get(&shard).ok_or(Failure::Absent)?.chain;
         let timeout = Duration::from_millis(FINALITY_TIMEOUT_MS);
@@ -285,7 +292,12 @@ impl<'a, A: Application> RequestHandler<'a, A> {
             max_bytes,
             &mut self.unsent_cost_bytes,
         );
-        read.await.ok_or(Failure::Absent)
+        let records = read.await.ok_or(Failure::Absent)?;
+        if (records.iter()).any(|record| record.len() as u64 > max_record_bytes) {
+            self.unsent_cost_bytes += records.iter().map(Bytes::len).sum::<usize>();
+            return Err(Failure::Absent);
+        }
+        Ok(records)
     }
 
     async fn read_batches(

@@ -353,7 +353,7 @@ async fn cors_headers_name_only_allowed_origins() {
                 for expected in [
                     "200 OK",
                     "allow-methods: GET,POST",
-                    "allow-headers: content-type",
+                    "allow-headers: authorization,content-type",
                 ] {
                     assert!(response.contains(expected), "{response}");
                 }
