@@ -426,9 +426,9 @@ fn invalid_parameters_are_refused() {
         (
             ChainSpec {
                 vote_scheme: Some(VoteScheme::Ed25519),
-                ..ChainSpec::for_test_chain(0, 64, 300)
+                ..ChainSpec::for_test_chain(0, 64, 800)
             },
-            "a master block of",
+            "bytes of failover votes",
         ),
         (
             ChainSpec {
