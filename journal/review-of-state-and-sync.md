@@ -32,4 +32,4 @@ The store's log and pruning code, the archiver's writer and scrubber, the upgrad
 Both leaks are fixed, without a test: each needs a race or a timeout. The two low findings are open, as state-3 and state-4.
 
 Another model read the account and absence proofs, the chunks' verification, the plain column's snapshots, `groups_hash`, the ledger's holds, grants and controls, the owner's batch equation,
-the state download and the vote guard. It found one fault, the flooded bucket (state-1). It read the FMA products without deriving their bounds again.
+the state download, the vote guard and the master chain's part of b9f0398b. It found one fault, the flooded bucket (state-1). It read the FMA products without deriving their bounds again.
