@@ -71,7 +71,7 @@ The runs took 52 core-hours, including one whose load was scheduled before its s
 | World, 450,000/s | 1,865 (1,800) | **3,683** (4,500) | 2,647 (2,000) | 2,983 (2,500) | 1,801 (1,800) | **1,978** (3,000) |
 | Continent, 550,000/s and then 440,000 | 1,518 (1,500) | **2,925** (3,000) | 1,567 (1,500) | **1,598** (2,000) | **1,492** (1,500) | **1,926** (3,000) |
 
-Bold figures meet their targets. No payment was refused or expired in either run. **The last machines** were mostly those whose hosts took 15% to 35% of their cores.
+Bold figures meet their targets. No payment was refused or expired in either run. **The last machines** across sites were mostly those whose hosts took up to 1.5 of their cores. In one site they needed up to a fifth more CPU time than the median.
 
 Two validators' samples at saturation, of which the 150 most frequent symbols cover 91%:
 
@@ -81,7 +81,7 @@ Two validators' samples at saturation, of which the 150 most frequent symbols co
 
 ## Answers
 
-1. **Cores bind, not links.** A saturated validator sends 60 MB/s. The signature kernel takes about 2 µs of a virtual core per payment, against 1.4 in its own benchmark, and the rest about 2.7.
+1. **Cores bind, not links.** A saturated validator sends 60 MB/s. The signature kernel takes about 2 µs of a virtual core per payment, against 1.4 in its own benchmark, and the rest about 2.6.
    At 1.2 million payments/s the signatures alone would take 2.4 of these four cores. Half-aggregation would add to that.
 2. **With a world site down, finality takes 810 ms, so each block waits for its predecessor's credits.** The header leaves after 176 ms in place of 17, and the wide-area hops that follow exceed a tick.
    The [optimistic proposal](optimistic-proposal.md) removes one hop, but has no safe form yet.
