@@ -86,3 +86,15 @@ Two validators' samples at saturation, of which the 150 most frequent symbols co
 2. **With a world site down, finality takes 810 ms, so each block waits for its predecessor's credits.** The header leaves after 176 ms in place of 17, and the wide-area hops that follow exceed a tick.
    The [optimistic proposal](optimistic-proposal.md) removes one hop, but has no safe form yet.
 3. **The continent misses by 18 and 67 ms,** which is less than the 60 to 100 ms that a verifier needs after it has the sealed block.
+
+## `peak.toml` on one machine
+
+0.6.0 against 129f45f1, on 32 cores without AVX-512, with three alternated runs at 0.6 of the workload's duration. Every audit was clean.
+
+| Steady phase, median (range) | 0.6.0 | 129f45f1 | Ratio (target) |
+|---|---|---|---|
+| A verifier's µs per payment | 11.4 (11.1 to 11.5) | 7.6 (7.2 to 8.0) | 0.67 (0.5) |
+| The collators' µs per payment | 43.3 (42.4 to 43.9) | 36.8 (35.4 to 38.2) | 0.85 (0.8) |
+| p99, ms | 3,425 (2,795 to 3,449) | 1,437 (1,371 to 2,042) | |
+
+4d321dca, before the flat engine, had 0.66 and 1.03 on another such machine. So this run too shows no gain for verifiers. The host was busier: the new build's cores waited for it for 4 to 91 s per run, and its figures rise with that wait.

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rubicon_types::{MAX_UNFINALIZED_BLOCKS, TICK_MS};
 
-use super::{EXTERNAL_GROWTH_FACTOR, grow_work};
+use super::growth::{EXTERNAL_GROWTH_FACTOR, grow_work};
 use crate::window::SIGNATURE_WORK;
 
 /// A grant near a block's size shows, for this long, that the verifiers lack cores and not bandwidth.

@@ -1,18 +1,16 @@
 //! An owner's limits on its next block.
 
 mod decay;
+mod growth;
 
 use rubicon_types::Limits;
 
 use super::{BindingLimit, allocator::SHARDS_PER_INBOUND_SHARE, grant::Grant, size::Size};
 use decay::Decay;
+use growth::{EXTERNAL_GROWTH_FACTOR, INBOUND_GROWTH_FACTOR, grow_work};
 
 /// A window is at least this part of `max_block_work`. Less work costs about as much as an empty block.
 const MIN_WINDOW_DIVISOR: u64 = 500;
-/// How much a block's externals, and its inbound messages, may exceed those of a block that left a
-/// backlog. A backlog is spent at once, before a lower grant could arrive.
-const EXTERNAL_GROWTH_FACTOR: f64 = 2.0;
-const INBOUND_GROWTH_FACTOR: f64 = 1.125;
 /// After an outage of several shards, their clients' backlogs arrive and are spent during this many blocks.
 const RESUME_BLOCK_COUNT: u64 = 16;
 /// What the inbound messages of one block took.
@@ -253,10 +251,6 @@ impl Window {
         }
         self.saturated_external_work = Some(0);
     }
-}
-
-fn grow_work(saturated_work: Option<u64>, factor: f64) -> u64 {
-    saturated_work.map_or(u64::MAX, |work| (work as f64 * factor) as u64)
 }
 
 #[cfg(test)]
