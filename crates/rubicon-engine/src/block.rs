@@ -4,10 +4,15 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    BounceList, Charge, Header, Message, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice, merkle,
+    BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice, merkle,
 };
 
-use crate::{Executor, hashing::StreamHasher, prefetch::prefetch};
+use crate::{
+    Executor,
+    hashing::StreamHasher,
+    prefetch::{prefetch, prefetch_start},
+    sort::find_partition_points,
+};
 
 /// What a block depends on, besides its parent's state and the inbound queue.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -72,11 +77,15 @@ impl<E: Executor> Block<E> {
     /// For each message of `slice`, which must be one of this block's, the last external that ran before its emission.
     /// That is its emitter, unless an internal message emitted it.
     pub fn list_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
-        let find_emitter = |message: Message<'_>| {
-            let earlier_count = self.external_lts.partition_point(|&lt| lt < message.lt);
+        let offsets = slice.offsets();
+        prefetch(offsets);
+        (0..offsets.len()).for_each(|index| prefetch_start(slice.get_bytes_from(index)));
+        let lts = Vec::from_iter(slice.iter().map(|message| message.lt));
+        let get_emitter = |earlier_count: usize| {
             (self.externals[..earlier_count].last()).inspect(|&external| prefetch(external))
         };
-        let emitters = Vec::from_iter(slice.iter().map(find_emitter));
+        let earlier_counts = find_partition_points(&self.external_lts, &lts);
+        let emitters = Vec::from_iter(earlier_counts.into_iter().map(get_emitter));
         for bytes in emitters.iter().flatten().map(|external| external.as_ref()) {
             prefetch(&bytes[..bytes.len().min(96)]);
         }

@@ -1,4 +1,4 @@
-//! Sorts a block's accounts in linear time.
+//! Sorts and searches many integers at once.
 
 /// Sorts `items` by their upper 32 bits, which must be below `key_limit`. The sort is stable if the
 /// lower bits are ascending.
@@ -24,9 +24,38 @@ pub(crate) fn sort_by_upper_half(items: &mut Vec<u64>, key_limit: usize) {
     }
 }
 
+/// For each of `keys`, the number of the ascending `values` that are below it. All binary searches advance
+/// together, so that their cache misses overlap.
+pub(crate) fn find_partition_points(values: &[u64], keys: &[u64]) -> Vec<usize> {
+    let (mut starts, mut length) = (vec![0; keys.len()], values.len());
+    while length > 0 {
+        let step = length.div_ceil(2);
+        for (start, &key) in starts.iter_mut().zip(keys) {
+            *start += std::hint::select_unpredictable(values[*start + step - 1] < key, step, 0);
+        }
+        length -= step;
+    }
+    starts
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn partition_points_equal_those_of_single_searches() {
+        let keys = Vec::from_iter(0..80);
+        for length in 0..50 {
+            let values = Vec::from_iter((0..length).map(|index| 1 + index / 2 * 3));
+            let find_point = |&key: &u64| values.partition_point(|&value| value < key);
+            let expected = Vec::from_iter(keys.iter().map(find_point));
+            assert_eq!(
+                find_partition_points(&values, &keys),
+                expected,
+                "length {length}"
+            );
+        }
+    }
 
     #[test]
     fn order_equals_that_of_a_comparison_sort() {

@@ -159,7 +159,8 @@ impl AddressBook {
         indexes: &mut [u32],
         prefetch_account: impl Fn(u32),
     ) {
-        (self.tables.read().index).find_candidates(addresses, indexes, prefetch_account);
+        let keys = addresses.iter().map(compute_key);
+        (self.tables.read().index).find_candidates(keys, indexes, prefetch_account);
         let (mut candidates, mut candidate_count) = ([0; LOOKUP_BATCH_LENGTH], 0);
         for &index in indexes.iter().filter(|&&index| index != NO_INDEX) {
             candidates[candidate_count] = index;
@@ -222,10 +223,8 @@ impl AddressBook {
         for (indexes, addresses) in indexes.chunks(LOOKUP_BATCH_LENGTH).zip(batches) {
             self.read_addresses(indexes, addresses);
             let candidates = &mut candidates[..indexes.len()];
-            self.tables
-                .read()
-                .index
-                .find_candidates(addresses, candidates, |_| {});
+            let keys = addresses.iter().map(compute_key);
+            (self.tables.read().index).find_candidates(keys, candidates, |_| {});
             for ((&index, &candidate), address) in indexes.iter().zip(&*candidates).zip(&*addresses)
             {
                 if candidate != index && self.find(address, usize::MAX) != Some(index) {

@@ -2,10 +2,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use rubicon_types::{
-    Address, MAX_UNFINALIZED_BLOCKS,
-    absence::{find_key_range, get_entry_index},
-};
+use rubicon_types::{Address, MAX_UNFINALIZED_BLOCKS};
 
 use super::{
     ShardState,
@@ -60,13 +57,11 @@ impl AccountDirectory {
         let (Some(book), Some(&count)) = (&self.book, self.recent_counts.front()) else {
             return vec![None; keys.len()];
         };
-        let tables = book.lock_tables();
-        let find_index = |&key: &u32| {
-            let bucket = tables.index.get_bucket(key);
-            let index = get_entry_index(bucket[find_key_range(bucket, key)].first()?);
-            ((index as usize) < count).then_some(index)
-        };
-        keys.iter().map(find_index).collect()
+        let mut indexes = vec![NO_INDEX; keys.len()];
+        (book.lock_tables().index).find_candidates(keys.iter().copied(), &mut indexes, |_| {});
+        (indexes.into_iter())
+            .map(|index| ((index as usize) < count).then_some(index))
+            .collect()
     }
 
     /// The addresses of the accounts at `indexes`, if the directory has all of them, and none is damaged.

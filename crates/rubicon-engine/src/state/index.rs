@@ -1,10 +1,8 @@
 //! The buckets of the [committed index](rubicon_types::absence).
 
 use rubicon_types::{
-    Address, Hash,
-    absence::{
-        IndexEntry, compute_key, count_buckets, get_bucket_index, get_entry_index, get_entry_key,
-    },
+    Hash,
+    absence::{IndexEntry, count_buckets, get_bucket_index, get_entry_index, get_entry_key},
 };
 
 use super::bucket_pool::BucketPool;
@@ -41,12 +39,12 @@ impl AddressIndex {
         }
     }
 
-    /// Writes to `candidates` the first account with the key of each of `addresses`, or [`NO_INDEX`].
+    /// Writes to `candidates` the first account with each of `keys`, or [`NO_INDEX`].
     /// Passes each of those accounts to `prefetch_account`.
     #[inline]
     pub fn find_candidates(
         &self,
-        addresses: &[Address],
+        mut keys: impl Iterator<Item = u32>,
         candidates: &mut [u32],
         prefetch_account: impl Fn(u32),
     ) {
@@ -56,15 +54,15 @@ impl AddressIndex {
             return candidates.fill(NO_INDEX);
         }
         let mut lookups = [(0, buckets.get_descriptor(0), &[][..]); RING_LENGTH];
-        for step in 0..addresses.len() + 2 * STAGE_DISTANCE {
-            if let Some(address) = addresses.get(step) {
+        for step in 0..candidates.len() + 2 * STAGE_DISTANCE {
+            if let Some(next_key) = keys.next() {
                 let (key, descriptor, _) = &mut lookups[step % RING_LENGTH];
-                *key = compute_key(address);
+                *key = next_key;
                 *descriptor = buckets.get_descriptor(get_bucket_index(*key, bucket_count));
                 prefetch(*descriptor);
             }
             let position = step.wrapping_sub(STAGE_DISTANCE);
-            if position < addresses.len() {
+            if position < candidates.len() {
                 let (key, descriptor, entries) = &mut lookups[position % RING_LENGTH];
                 *entries = buckets.get_entries(descriptor, descriptor.get_positions(*key));
                 prefetch_ends(entries);
