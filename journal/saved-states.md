@@ -103,5 +103,3 @@ outage was added, during which every file left the page cache. The audit was cle
 ## Not changed
 
 - The upgrade holds each old state in memory, at about a third of what the old replicas needed. Old snapshots are single objects.
-- `genesis` sorts a shard's accounts in memory, at about 100 bytes each, for at most 32 million accounts at a time.
-- The audit keeps its own ledger in memory, because it shares no code with the engine.

@@ -40,7 +40,31 @@ The state roots are the same. Each built address is now derived twice.
 | Generator's CPU time per payment, with 34 transfers on average | 138 µs | 159 µs |
 | Set-up | 29 s | 56 s |
 
-## Open
+## A billion accounts on small hosts
 
-The audit's ledger of the own shards is now most of a generator's memory. Every generator and every host's genesis still scans all addresses, about 14 minutes of CPU time for a billion, by calculation.
-A billion accounts have not been run.
+The above left three obstacles. Every host and generator scanned a billion addresses, which is 14 minutes of CPU time. Genesis took about 100 bytes per account of a shard, to sort it.
+And the audit took 22 GB for 64 million accounts: 57 bytes per slot of a hash table, and up to 190 more per account while it computed a root.
+
+| Finding a shard's accounts | Verdict |
+|---|---|
+| Ship each account's shard | 6 bits each, 768 MB to every host |
+| Add points of small order, which gives up to 8 shards per scalar | Keys of mixed order, unlike any real account. Not built |
+| **Add affine points in the signature kernel's vectors, with one inversion per 1,024** | 8 multiplications for a shard, and 13 for an address. The same addresses as before |
+
+- **No sort.** Derived accounts follow the listed ones in the order of their indexes, so they stream into the state. Their address store derives them again at each read. That changes a test chain's state roots.
+- **The generator's cache of addresses is deleted,** since deriving one now costs about as much as its cache miss did, by calculation.
+- **A Zipf sender** took an alias table of 12 bytes per account. It now takes the sorted ranks, 4 bytes, in groups with a rejection step that keeps the probabilities exact.
+- **The audit** keeps 16 bytes of values and a table of 4-byte indexes, and reads an address from a temporary file to confirm each lookup. A 64-bit fingerprint would need no file,
+  but would give a false verdict in about one run of a thousand, and the root needs the addresses anyway. It checks the same things.
+
+Once each, with the dev profile, at a load average of 55 to 85 on 32 cores:
+
+| | CPU time | Wall time | Peak memory |
+|---|---|---|---|
+| One shard of 16 million on 4 threads, before | 29.5 s | 12.1 s | 1.9 GB |
+| The same, after | 7.7 s | 8.8 s | 0.76 GB |
+| All roots of 1,024 million, 16 threads | 389 s | 35 s | 14 GB |
+| Four of those 64 shards with their files, 2 threads | 56 s | 35 s | 1.5 GB |
+| Two, with the AVX2 kernel | 79 s | 46 s | 1.3 GB |
+
+The scan is still most of a host's time. Sharing the products of `P + Q` and `P - Q` would save a quarter of it, and is not built.

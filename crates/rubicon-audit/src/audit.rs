@@ -132,7 +132,7 @@ impl Audit {
             .for_each(|position| self.positions.update_position(position));
     }
 
-    /// Ends the audit, and returns one summary per shard.
+    /// Ends the audit, and returns one summary per shard. It uses the current Rayon pool.
     ///
     /// The record must hold every block that an answer or an executed message refers to. So stop
     /// adding answers first, and then add each shard's blocks up to its current height. If
@@ -143,7 +143,8 @@ impl Audit {
             record.map_or(Ok(()), RecordWriter::finish)?;
             Ok(auditor.finish())
         };
-        self.shards.into_values().map(finish_shard).collect()
+        let inputs = Vec::from_iter(self.shards.into_values());
+        inputs.into_par_iter().map(finish_shard).collect()
     }
 }
 

@@ -9,7 +9,7 @@ use rubicon_types::{Address, Hash, Revisions};
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Entry {
     /// Some of the shard's accounts at genesis. All precede the first block. They are in order of
-    /// creation, or in any order if that is the address order, as with `rubicon genesis`.
+    /// creation, or in any order if that is the address order.
     OpeningBalances(Vec<(Address, u64)>),
     /// The next final block, starting at height 1.
     Block {

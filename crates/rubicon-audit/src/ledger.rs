@@ -5,7 +5,7 @@
     clippy::match_wildcard_for_single_variants
 )]
 
-use std::{collections::hash_map::Entry, sync::LazyLock};
+use std::sync::LazyLock;
 
 use curve25519_dalek::{constants::EIGHT_TORSION, edwards::CompressedEdwardsY};
 use foldhash::HashMap;
@@ -15,8 +15,9 @@ use rubicon_ledger::{
 };
 use rubicon_types::{Address, Charge, Genesis, Hash, MoneyConfig, Revision, Revisions, ShardId};
 
+use crate::account_table::{Account, AccountTable};
 use crate::delegation::{Clock, Delegate, Delegations, encode_keys, find_delegate, is_signed_by};
-use crate::state_root::{StateEntry, compute_state_root};
+use crate::state_root::compute_state_root;
 
 const CLOSED_TAG: u8 = 1;
 const FORWARDING_TAG: u8 = 2;
@@ -71,14 +72,6 @@ fn is_invalid(payment: &SignedPayment) -> bool {
         || (payment.recipients().len() == 0 && has_unsafe_target())
 }
 
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Account {
-    pub balance: u64,
-    pub next_sequence: u64,
-    /// The index in order of creation.
-    index: usize,
-}
-
 /// How an account treats credits. Few accounts have a rule, so rules are in a separate map.
 #[derive(Clone, Copy, Default)]
 struct CreditRule {
@@ -89,7 +82,7 @@ struct CreditRule {
 
 /// One shard's accounts.
 pub(crate) struct Ledger {
-    accounts: HashMap<Address, Account>,
+    accounts: AccountTable,
     rules: HashMap<Address, CreditRule>,
     key_sets: HashMap<Address, KeySet>,
     /// By account: its next key sequence number, and its `next_sequence` when it used the last one.
@@ -122,7 +115,7 @@ pub(crate) struct Ledger {
 impl Ledger {
     pub fn new(genesis: &Genesis, shard: ShardId) -> Self {
         Self {
-            accounts: HashMap::default(),
+            accounts: AccountTable::default(),
             rules: HashMap::default(),
             key_sets: HashMap::default(),
             key_changes: HashMap::default(),
@@ -174,21 +167,16 @@ impl Ledger {
 
     /// Returns false, and changes nothing, if the account exists.
     pub fn create_account(&mut self, address: Address, balance: u64) -> bool {
-        let index = self.accounts.len();
-        let Entry::Vacant(entry) = self.accounts.entry(address) else {
-            return false;
-        };
-        entry.insert(Account {
-            balance,
-            next_sequence: 0,
-            index,
-        });
-        true
+        let is_new = !self.accounts.contains(&address);
+        if is_new {
+            self.accounts.get_or_create(address).balance = balance;
+        }
+        is_new
     }
 
     /// Returns an empty account for an unknown address.
     pub fn get_account(&self, address: &Address) -> Account {
-        self.accounts.get(address).copied().unwrap_or_default()
+        self.accounts.get(address).unwrap_or_default()
     }
 
     /// The next number of the counter that `owner` names.
@@ -203,7 +191,7 @@ impl Ledger {
 
     pub fn sum_balances(&self) -> u128 {
         self.accounts
-            .values()
+            .iter_accounts()
             .map(|account| u128::from(account.balance))
             .sum()
     }
@@ -224,31 +212,31 @@ impl Ledger {
         }
     }
 
-    /// Makes ascending address order the order of creation.
+    /// Makes ascending address order the order of creation. It holds every address meanwhile.
     pub fn sort_accounts(&mut self) {
-        let mut accounts: Vec<_> = self
-            .accounts
-            .iter_mut()
-            .map(|(address, account)| (*address, account))
-            .collect();
+        let unsorted = std::mem::take(&mut self.accounts);
+        let chunks = unsorted.iter_chunks();
+        let mut accounts = Vec::from_iter(
+            chunks.flat_map(|(addresses, values)| addresses.into_iter().zip(values)),
+        );
         accounts.sort_unstable_by_key(|(address, _)| *address);
-        for (index, (_, account)) in accounts.into_iter().enumerate() {
-            account.index = index;
+        for (address, account) in accounts {
+            *self.accounts.get_or_create(address) = *account;
         }
     }
 
     /// Returns the state root, assuming that no account has an execution digest.
     pub fn compute_state_root(&self) -> Hash {
-        let mut entries = vec![StateEntry::default(); self.accounts.len()];
-        for (address, account) in &self.accounts {
-            entries[account.index] = StateEntry {
-                address: *address,
-                balance: account.balance,
-                next_sequence: account.next_sequence,
-                extension_bytes: self.encode_extensions(address),
-            };
-        }
-        compute_state_root(&entries)
+        let addresses = (self.rules.keys().chain(self.issuances.keys()))
+            .chain(self.key_sets.keys().chain(self.key_changes.keys()))
+            .chain(self.delegations.keys());
+        let extensions = addresses.filter_map(|address| {
+            Some((
+                self.accounts.find_index(address)?,
+                self.encode_extensions(address),
+            ))
+        });
+        compute_state_root(&self.accounts, &extensions.collect())
     }
 
     fn encode_extensions(&self, address: &Address) -> Vec<u8> {
@@ -375,7 +363,7 @@ impl Ledger {
                 .then(|| self.key_changes.get(&sender).map_or(0, |[next, _]| *next)),
         };
         let opens_account = kind == ActionKind::Freeze && next_sequence == Some(payment.sequence());
-        if !opens_account && !self.accounts.contains_key(&sender) {
+        if !opens_account && !self.accounts.contains(&sender) {
             return Err(Outcome::UnknownSender);
         }
         let next_sequence = next_sequence.ok_or(Outcome::Unauthorized)?;
@@ -489,7 +477,7 @@ impl Ledger {
         time_ms: u64,
     ) {
         let (sender, next_sequence) = (payment.sender(), payment.sequence() + 1);
-        let account = (self.accounts.get_mut(&sender)).expect("the payment was checked");
+        let account = self.accounts.get_or_create(sender);
         account.balance -= amount;
         self.fees = self.fees.saturating_add(self.charge.fee);
         if let Some(delegate) = delegate {
@@ -598,9 +586,9 @@ impl Ledger {
             ..*transfer
         };
         let is_unsafe = has_small_order(&receiver);
-        let is_too_small = u128::from(transfer.amount) < self.opening_amount
-            && !self.accounts.contains_key(&receiver);
-        let is_no_key = !self.accounts.contains_key(&receiver)
+        let is_too_small =
+            u128::from(transfer.amount) < self.opening_amount && !self.accounts.contains(&receiver);
+        let is_no_key = !self.accounts.contains(&receiver)
             && CompressedEdwardsY(receiver.0).decompress().is_none();
         if transfer.kind == TransferKind::Credit
             && (is_fee_pool || rule.is_closed || is_unsafe || is_too_small || is_no_key)
@@ -624,11 +612,7 @@ impl Ledger {
             let scaled_share = u128::from(transfer.amount) * u128::from(rule.share_basis_points);
             share = (scaled_share / u128::from(FULL_SHARE_BASIS_POINTS)) as u64;
         }
-        let index = self.accounts.len();
-        let account = self.accounts.entry(receiver).or_insert(Account {
-            index,
-            ..Account::default()
-        });
+        let account = self.accounts.get_or_create(receiver);
         let total = account.balance.saturating_add(transfer.amount);
         share = share.min(u128::from(total).saturating_sub(reserve) as u64);
         // Only a message that was never emitted can overflow, and that is reported separately.

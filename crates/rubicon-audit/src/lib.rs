@@ -7,6 +7,7 @@
 //! of [`Audit::finish`], from every machine, to [`merge_summaries`]. Offline: [`audit_record`].
 //! `docs/audit.md` lists the checks and describes the record format.
 
+mod account_table;
 mod answers;
 mod audit;
 mod bounces;

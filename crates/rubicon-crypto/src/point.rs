@@ -9,7 +9,7 @@ use crate::{
 };
 
 /// The curve constant d = -121665 / 121666.
-const CURVE_D: [u64; 5] = [
+pub(crate) const CURVE_D: [u64; 5] = [
     0x34dca135978a3,
     0x1a8283b156ebd,
     0x5e7a26001c029,

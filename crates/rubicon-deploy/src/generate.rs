@@ -36,6 +36,8 @@ pub struct OutputOptions {
     /// A genesis from an earlier run with the same parameters. With `only_host`, it supplies the
     /// state roots of the other shards, which saves building them. The result must equal it.
     pub expected_genesis_file: Option<PathBuf>,
+    /// Writes no opening state, for a run that only produces an `expected_genesis_file`.
+    pub skips_states: bool,
     /// Sets [`NodeConfig::enable_fault_hooks`].
     pub enable_fault_hooks: bool,
 }
@@ -53,7 +55,7 @@ impl OutputOptions {
             "fault hooks require a test chain"
         );
         ensure!(
-            spec.keys != KeySource::Random || self.only_host.is_none(),
+            spec.keys != KeySource::Random || (self.only_host.is_none() && !self.skips_states),
             "random keys would be lost for the other hosts"
         );
         ensure!(
@@ -342,7 +344,10 @@ fn add_opening_states(
     options: &OutputOptions,
     selected: &[NodeId],
 ) -> Result<()> {
-    let written_shards = deployment.list_opening_shards(selected);
+    let written_shards = match options.skips_states {
+        true => ShardSet::default(),
+        false => deployment.list_opening_shards(selected),
+    };
     let Deployment {
         directory, genesis, ..
     } = deployment;

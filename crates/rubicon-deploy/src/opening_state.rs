@@ -1,20 +1,18 @@
 //! The shards' opening accounts and their snapshots.
 
-use std::{path::Path, sync::Arc};
+use std::{io, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use rubicon_engine::{AccountOf, Application, MemoryAddresses, ShardState};
-use rubicon_ledger::{Account, PaymentsState, TestAccounts};
+use rubicon_engine::{AccountOf, AddressStore, Application, MemoryAddresses, ShardState};
+use rubicon_ledger::{Account, AddressTable, PaymentsState, TestAccounts};
 use rubicon_node::get_snapshot_path;
 use rubicon_types::{AccountState, Address, Hash, Header, ShardId, ShardSet};
 
 use crate::{ChainSpec, OpeningAccounts, files, list_test_indexes};
 
-/// Test addresses derived per task.
-const CHUNK_LENGTH: usize = 1 << 14;
-/// Shards are built at the same time up to this many accounts, which bounds the memory.
-const MAX_CONCURRENT_ACCOUNTS: u64 = 32_000_000;
+/// Shards are built at the same time up to this many accounts, which bounds their memory to 10 GB.
+const MAX_CONCURRENT_ACCOUNTS: u64 = 256_000_000;
 
 /// What the genesis records about a shard's opening state.
 #[derive(Clone, Copy, Debug)]
@@ -126,57 +124,71 @@ pub(crate) fn build_opening_states(
     }
     let (opening, accounts) = (OpeningAccounts::from(spec), TestAccounts::new(spec.seed));
     let account_count = u32::try_from(spec.test_account_count)?;
-    let indexes = list_test_indexes(&accounts, account_count, spec.shard_count, built_shards);
-    let table = accounts.create_address_table(account_count);
-    let build_shard = |shard: ShardId| {
-        let mut balances = vec![(Address::default(), 0); indexes[shard.index()].len()];
-        let index_chunks = indexes[shard.index()].par_chunks(CHUNK_LENGTH);
-        (balances.par_chunks_mut(CHUNK_LENGTH).zip(index_chunks)).for_each(
-            |(balances, indexes)| {
-                let accounts = table.derive_addresses(indexes).into_iter().zip(indexes);
-                for (balance, (address, index)) in balances.iter_mut().zip(accounts) {
-                    *balance = (address, opening.get_test_balance(*index));
-                }
-            },
-        );
-        balances.extend(opening.iter_listed_balances(shard, spec.shard_count));
-        balances.par_sort_unstable_by_key(|&(address, _)| address);
-        for pair in balances.windows(2) {
-            ensure!(
-                pair[0].0 != pair[1].0,
-                "account {} has two opening balances",
-                pair[0].0
-            );
+    let table = Arc::new(accounts.create_address_table(account_count));
+    let mut indexes = list_test_indexes(&table, account_count, spec.shard_count, built_shards);
+    let build_shard = |(shard, test_indexes): (ShardId, Vec<u32>)| {
+        let other_balances = opening.list_other_balances(shard, spec.shard_count);
+        let store = Arc::new(OpeningAddresses {
+            listed: other_balances
+                .into_iter()
+                .map(|(address, _)| address)
+                .collect(),
+            test_indexes,
+            table: table.clone(),
+        });
+        let (test_indexes, mut supply) = (store.test_indexes.iter().copied(), 0);
+        let accounts = (opening.iter_balances(shard, spec.shard_count, &table, test_indexes))
+            .inspect(|(_, balance)| supply += balance)
+            .map(|(address, balance)| (address, Account::new(balance)));
+        let state = PaymentsState::from_accounts(shard, accounts, store.clone())
+            .context("an account has two opening balances")?;
+        if written_shards.contains(shard) {
+            files::write_atomically(&get_snapshot_path(directory, shard), |writer| {
+                state.capture_snapshot().write_to(writer)
+            })?;
         }
-        let path = written_shards
-            .contains(shard)
-            .then(|| get_snapshot_path(directory, shard));
-        build_state(shard, &balances, path.as_deref())
+        Ok((shard, OpeningState::new(state.final_header(), supply)))
     };
     let shard_account_count = (spec.test_account_count / u64::from(spec.shard_count)).max(1);
     let wave_length = (MAX_CONCURRENT_ACCOUNTS / shard_account_count).max(1) as usize;
     let mut states = vec![None; spec.shard_count.into()];
     for shards in Vec::from_iter(built_shards.iter()).chunks(wave_length) {
-        let built = shards.par_iter().map(|shard| build_shard(*shard));
-        for (shard, state) in shards.iter().zip(built.collect::<Result<Vec<_>>>()?) {
+        let take_indexes = |shard: &ShardId| (*shard, std::mem::take(&mut indexes[shard.index()]));
+        let wave = Vec::from_iter(shards.iter().map(take_indexes));
+        let built: Result<Vec<_>> = wave.into_par_iter().map(build_shard).collect();
+        for (shard, state) in built? {
             states[shard.index()] = Some(state);
         }
     }
     Ok(states)
 }
 
-fn build_state(
-    shard: ShardId,
-    balances: &[(Address, u64)],
-    snapshot_path: Option<&Path>,
-) -> Result<OpeningState> {
-    let accounts = balances
-        .iter()
-        .map(|&(address, balance)| (address, Account::new(balance)));
-    let state = PaymentsState::from_genesis_accounts(shard, accounts);
-    if let Some(path) = snapshot_path {
-        files::write_atomically(path, |writer| state.capture_snapshot().write_to(writer))?;
+/// The addresses of a shard's opening state. It derives those of test accounts again at each read,
+/// so it takes 4 bytes for each instead of 32.
+#[derive(Debug)]
+struct OpeningAddresses {
+    listed: Vec<Address>,
+    test_indexes: Vec<u32>,
+    table: Arc<AddressTable>,
+}
+
+impl AddressStore for OpeningAddresses {
+    fn write_addresses(&self, _: u32, _: &[Address]) -> io::Result<()> {
+        Ok(())
     }
-    let supply = balances.iter().map(|&(_, balance)| balance).sum();
-    Ok(OpeningState::new(state.final_header(), supply))
+
+    fn read_addresses(&self, indexes: &[u32], output: &mut [Address]) {
+        let find_test_index =
+            |index: u32| (self.test_indexes).get((index as usize).checked_sub(self.listed.len())?);
+        let test_indexes = indexes.iter().filter_map(|&index| find_test_index(index));
+        let derived = (self.table).derive_addresses(&Vec::from_iter(test_indexes.copied()));
+        let mut derived = derived.into_iter();
+        for (&index, address) in indexes.iter().zip(output) {
+            let found = match find_test_index(index) {
+                Some(_) => derived.next(),
+                None => self.listed.get(index as usize).copied(),
+            };
+            *address = found.unwrap_or_default();
+        }
+    }
 }

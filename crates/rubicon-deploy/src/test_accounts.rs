@@ -1,15 +1,15 @@
 //! The funded accounts of a test chain: their balances, and which of them are in a shard.
 
 use rayon::prelude::*;
-use rubicon_ledger::TestAccounts;
+use rubicon_ledger::AddressTable;
 use rubicon_types::{Address, ShardId, ShardSet};
 use serde::{Deserialize, Serialize};
 
 use crate::ChainSpec;
 
 /// Addresses are derived in parallel chunks, one wave at a time, which bounds temporary memory.
-const CHUNK_LENGTH: u64 = 8192;
-const CHUNKS_PER_WAVE: u64 = 512;
+const CHUNK_LENGTH: u32 = 1 << 16;
+const CHUNKS_PER_WAVE: usize = 256;
 
 /// The contents of a test chain's `opening.json`, which load generators and audits need.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -54,51 +54,69 @@ impl OpeningAccounts {
         self.test_account_balance.saturating_add(addition)
     }
 
-    /// The other funded accounts of `shard`.
-    pub fn iter_listed_balances(
+    /// The other funded accounts of `shard`, in ascending order of their addresses.
+    pub(crate) fn list_other_balances(
         &self,
         shard: ShardId,
         shard_count: u8,
+    ) -> Vec<(Address, u64)> {
+        let balances = self.opening_balances.iter().copied();
+        let mut balances =
+            Vec::from_iter(balances.filter(|(address, _)| address.shard(shard_count) == shard));
+        balances.sort_unstable();
+        balances
+    }
+
+    /// Iterates over the accounts of `shard` in order of creation. `test_indexes` are the ascending
+    /// indexes of its test accounts, which come last.
+    pub fn iter_balances(
+        &self,
+        shard: ShardId,
+        shard_count: u8,
+        table: &AddressTable,
+        mut test_indexes: impl Iterator<Item = u32>,
     ) -> impl Iterator<Item = (Address, u64)> {
-        (self.opening_balances.iter().copied())
-            .filter(move |(address, _)| address.shard(shard_count) == shard)
+        let derive_chunk = move || {
+            let indexes = Vec::from_iter(test_indexes.by_ref().take(CHUNK_LENGTH as usize));
+            (!indexes.is_empty()).then(|| table.derive_addresses(&indexes).into_iter().zip(indexes))
+        };
+        let test_balances = (std::iter::from_fn(derive_chunk).flatten())
+            .map(|(address, index)| (address, self.get_test_balance(index)));
+        (self.list_other_balances(shard, shard_count).into_iter()).chain(test_balances)
     }
 }
 
-/// Lists the ascending indexes of each shard's accounts among the first `account_count` of `accounts`.
-/// Shards outside `shards` are left empty. An address decides its shard, so this derives every one.
+/// Lists the ascending indexes of each shard's accounts among the first `account_count` of `table`.
+/// Shards outside `shards` are left empty. An address decides its shard, so this visits every account.
 pub fn list_test_indexes(
-    accounts: &TestAccounts,
+    table: &AddressTable,
     account_count: u32,
     shard_count: u8,
     shards: ShardSet,
 ) -> Vec<Vec<u32>> {
     let mut indexes = vec![Vec::new(); shard_count.into()];
-    let end = if shards.is_empty() {
-        0
-    } else {
-        u64::from(account_count)
-    };
-    for shard in shards.iter() {
-        indexes[shard.index()].reserve((end / u64::from(shard_count) * 51 / 50) as usize);
+    if shards.is_empty() {
+        return indexes;
     }
-    let list_shards = |start: u64| {
-        let addresses = accounts.derive_addresses(start..end.min(start + CHUNK_LENGTH));
-        Vec::from_iter(addresses.iter().map(|address| address.shard(shard_count)))
-    };
-    for wave_start in (0..end).step_by((CHUNK_LENGTH * CHUNKS_PER_WAVE) as usize) {
-        let chunk_count = (end - wave_start)
-            .div_ceil(CHUNK_LENGTH)
-            .min(CHUNKS_PER_WAVE);
-        let chunks: Vec<Vec<ShardId>> = (0..chunk_count)
-            .into_par_iter()
-            .map(|chunk| list_shards(wave_start + chunk * CHUNK_LENGTH))
-            .collect();
-        for (index, shard) in (wave_start..).zip(chunks.into_iter().flatten()) {
+    for shard in shards.iter() {
+        indexes[shard.index()].reserve(account_count as usize / usize::from(shard_count) * 51 / 50);
+    }
+    let list_chunk = |&start: &u32| {
+        let chunk = start..account_count.min(start.saturating_add(CHUNK_LENGTH));
+        let mut lists = vec![Vec::new(); shard_count.into()];
+        for (index, shard) in chunk.clone().zip(table.derive_shards(chunk, shard_count)) {
             if shards.contains(shard) {
-                indexes[shard.index()].push(index as u32);
+                lists[shard.index()].push(index);
             }
         }
+        lists
+    };
+    let starts = Vec::from_iter((0..account_count).step_by(CHUNK_LENGTH as usize));
+    for wave in starts.chunks(CHUNKS_PER_WAVE) {
+        let chunks: Vec<Vec<Vec<u32>>> = wave.par_iter().map(list_chunk).collect();
+        (indexes.par_iter_mut().enumerate()).for_each(|(shard, indexes)| {
+            (chunks.iter()).for_each(|lists| indexes.extend_from_slice(&lists[shard]));
+        });
     }
     indexes
 }

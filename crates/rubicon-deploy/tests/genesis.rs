@@ -124,7 +124,13 @@ fn each_host_generates_its_part_of_the_same_files() {
     };
     let (whole_directory, _) = generate_all(&spec, 8);
     let whole = read_tree(whole_directory.path());
-    let genesis_path = whole_directory.path().join("genesis.json");
+    let options = OutputOptions {
+        skips_states: true,
+        ..OutputOptions::default()
+    };
+    let (first_directory, _) = generate(&spec, &create_hosts(8), &options).unwrap();
+    assert!(!first_directory.path().join("genesis_state").exists());
+    let genesis_path = first_directory.path().join("genesis.json");
     for expected_genesis_file in [None, Some(genesis_path.clone())] {
         let options = OutputOptions {
             only_host: Some("host5".into()),

@@ -10,7 +10,8 @@ use std::ops::Range;
 use curve25519_dalek::{EdwardsPoint, Scalar, constants::ED25519_BASEPOINT_POINT};
 use sha2::{Digest, Sha512};
 
-use rubicon_types::{Address, Hash, Signature};
+use rubicon_crypto::{AffinePoint, Kernel};
+use rubicon_types::{Address, Hash, ShardId, Signature};
 
 use crate::PAYMENT_NAMESPACE;
 
@@ -53,18 +54,9 @@ impl TestAccounts {
         (0..count).map(|_| Address(points.take_next().1)).collect()
     }
 
-    /// Prepares to derive any of the first `account_count` addresses as cheaply as consecutive ones.
+    /// Prepares to derive any of the first `account_count` addresses. That is the cheapest way for many.
     pub fn create_address_table(&self, account_count: u32) -> AddressTable {
-        let list_points = |first: EdwardsPoint, step: EdwardsPoint, count: u32| {
-            let points = std::iter::successors(Some(first), |point| Some(point + step));
-            Vec::from_iter(points.take(count as usize))
-        };
-        let row_length = account_count.isqrt() + 1;
-        let row_step = EdwardsPoint::mul_base(&Scalar::from(row_length));
-        AddressTable {
-            rows: list_points(EdwardsPoint::mul_base(&self.base), row_step, row_length),
-            columns: list_points(EdwardsPoint::default(), ED25519_BASEPOINT_POINT, row_length),
-        }
+        AddressTable::new(&self.base, account_count, Kernel::get_default())
     }
 
     /// Creates a signer for all of these accounts. Each `stream` has its own nonces.
@@ -82,41 +74,95 @@ impl TestAccounts {
     }
 }
 
-/// Derives the address of any index as the sum of two points. It takes 10 MB for a billion accounts.
+/// Derives the address of any index as the sum of two points. It takes 4 MB for a billion accounts.
 #[derive(Debug)]
 pub struct AddressTable {
-    /// The public key of the first account of each row.
-    rows: Vec<EdwardsPoint>,
-    /// The multiples of the base point within a row.
-    columns: Vec<EdwardsPoint>,
+    /// The accounts per row, which is a power of two, and at least the number of rows.
+    row_length: u32,
+    /// The public key of the first account of each row, then the multiples of the base point within a row.
+    points: TablePoints,
+}
+
+#[derive(Debug)]
+enum TablePoints {
+    Vector(&'static Kernel, Vec<AffinePoint>),
+    /// For a processor without a [`Kernel`]. It is over ten times slower.
+    Portable(Vec<EdwardsPoint>),
 }
 
 impl AddressTable {
-    /// The number of addresses that share one field inversion.
+    /// With fewer addresses per call, their shared field inversion is most of the cost.
     pub const BATCH_LENGTH: usize = 64;
+    /// The sums whose intermediate values fit the second-level cache.
+    const VECTOR_BATCH_LENGTH: usize = 1024;
 
-    /// Derives the addresses of `indexes`, in order.
-    ///
-    /// # Panics
-    ///
-    /// May panic if an index is not below the table's `account_count`.
-    pub fn derive_addresses(&self, indexes: &[u32]) -> Vec<Address> {
-        let mut addresses = Vec::with_capacity(indexes.len());
-        for batch in indexes.chunks(Self::BATCH_LENGTH) {
-            let mut points = [EdwardsPoint::default(); Self::BATCH_LENGTH];
-            for (point, index) in points.iter_mut().zip(batch) {
-                let (index, row_length) = (*index as usize, self.columns.len());
-                *point = self.rows[index / row_length] + self.columns[index % row_length];
+    fn new(base: &Scalar, account_count: u32, kernel: Option<&'static Kernel>) -> Self {
+        let row_length = (account_count.saturating_sub(1).isqrt() + 1).next_power_of_two();
+        let list_points = |first: EdwardsPoint, step: EdwardsPoint| {
+            std::iter::successors(Some(first), move |point| Some(point + step))
+                .take(row_length as usize)
+        };
+        let row_step = EdwardsPoint::mul_base(&Scalar::from(row_length));
+        let rows = list_points(EdwardsPoint::mul_base(base), row_step);
+        let columns = list_points(EdwardsPoint::default(), ED25519_BASEPOINT_POINT);
+        let points = Vec::from_iter(rows.chain(columns));
+        let points = match kernel {
+            Some(kernel) => {
+                TablePoints::Vector(kernel, kernel.decode_points(&encode_points(&points)))
             }
-            let compressed = EdwardsPoint::compress_batch(&points);
-            addresses.extend(
-                compressed[..batch.len()]
-                    .iter()
-                    .map(|point| Address(point.0)),
-            );
+            None => TablePoints::Portable(points),
+        };
+        Self { row_length, points }
+    }
+
+    /// Derives the addresses of `indexes`, in order. Each must be below the table's `account_count`.
+    pub fn derive_addresses(&self, indexes: &[u32]) -> Vec<Address> {
+        let batches = indexes.chunks(Self::VECTOR_BATCH_LENGTH);
+        let mut addresses = Vec::with_capacity(indexes.len());
+        for batch in batches {
+            let sums = self.add_points(batch.iter().copied(), Kernel::add_points);
+            addresses.extend(sums.into_iter().map(Address));
         }
         addresses
     }
+
+    /// Returns the shard of each of `indexes`, in order, which is cheaper than its address.
+    pub fn derive_shards(&self, indexes: Range<u32>, shard_count: u8) -> Vec<ShardId> {
+        let mut shards = Vec::with_capacity(indexes.len());
+        for start in indexes.clone().step_by(Self::VECTOR_BATCH_LENGTH) {
+            let batch = (start..indexes.end).take(Self::VECTOR_BATCH_LENGTH);
+            let sums = self.add_points(batch, Kernel::add_points_without_sign);
+            shards.extend(sums.into_iter().map(|sum| Address(sum).shard(shard_count)));
+        }
+        shards
+    }
+
+    fn add_points(
+        &self,
+        indexes: impl Iterator<Item = u32>,
+        add_pairs: impl Fn(&Kernel, &[[&AffinePoint; 2]]) -> Vec<[u8; 32]>,
+    ) -> Vec<[u8; 32]> {
+        let (row_length, shift) = (self.row_length, self.row_length.ilog2());
+        let pairs = indexes.map(|index| {
+            let column = index & (row_length - 1);
+            ((index >> shift) as usize, (row_length + column) as usize)
+        });
+        match &self.points {
+            TablePoints::Vector(kernel, points) => {
+                let pairs = pairs.map(|(row, column)| [&points[row], &points[column]]);
+                add_pairs(kernel, &Vec::from_iter(pairs))
+            }
+            TablePoints::Portable(points) => {
+                let sums = pairs.map(|(row, column)| points[row] + points[column]);
+                encode_points(&Vec::from_iter(sums))
+            }
+        }
+    }
+}
+
+fn encode_points(points: &[EdwardsPoint]) -> Vec<[u8; 32]> {
+    let encodings = EdwardsPoint::compress_batch_alloc(points);
+    encodings.into_iter().map(|point| point.0).collect()
 }
 
 /// Signs payments of [`TestAccounts`].
@@ -191,13 +237,19 @@ mod tests {
     #[test]
     fn table_derives_the_address_of_any_index() {
         let accounts = TestAccounts::new(1);
-        for account_count in [1, 99, 100, 101, u32::MAX] {
-            let indexes = Vec::from_iter((0..account_count).rev().take(101).chain([0]));
-            let expected = indexes
-                .iter()
-                .map(|index| accounts.derive_address((*index).into()));
-            let table = accounts.create_address_table(account_count);
-            assert_eq!(table.derive_addresses(&indexes), Vec::from_iter(expected));
+        for account_count in [1, 63, 64, 65, 2100, u32::MAX] {
+            let indexes = account_count.saturating_sub(2100)..account_count;
+            let expected = accounts.derive_addresses(indexes.start.into()..indexes.end.into());
+            let expected_shards = Vec::from_iter(expected.iter().map(|address| address.shard(7)));
+            for kernel in [None, Kernel::get_default()] {
+                let table = AddressTable::new(&accounts.base, account_count, kernel);
+                assert_eq!(
+                    table.derive_addresses(&Vec::from_iter(indexes.clone())),
+                    expected
+                );
+                assert_eq!(table.derive_addresses(&[0]), [accounts.derive_address(0)]);
+                assert_eq!(table.derive_shards(indexes.clone(), 7), expected_shards);
+            }
         }
     }
 

@@ -156,7 +156,7 @@ impl ShardAuditor {
     }
 
     fn check_opening_state(&mut self) {
-        // `rubicon genesis` creates accounts in address order, whatever order they were listed in.
+        // `rubicon genesis` creates listed accounts in address order, whatever order the list has.
         let mut state_root = self.ledger.compute_state_root();
         if state_root != self.opening.state_root {
             self.ledger.sort_accounts();

@@ -181,14 +181,9 @@ fn create_audit(run: &Run<'_>, population: &Population) -> Result<Audit> {
     let (opening_accounts, shard_count) = (&run.cluster.opening_accounts, run.workload.shards);
     let shards: Vec<ShardId> = run.shards.iter().collect();
     shards.into_par_iter().try_for_each(|shard| {
-        let listed = opening_accounts.iter_listed_balances(shard, shard_count);
-        let derived = (population.list_accounts(shard)).map(|account| {
-            (
-                account.address,
-                opening_accounts.get_test_balance(account.index),
-            )
-        });
-        let mut balances = derived.chain(listed).peekable();
+        let (table, indexes) = (&population.table, population.iter_indexes(shard));
+        let balances = opening_accounts.iter_balances(shard, shard_count, table, indexes);
+        let mut balances = balances.peekable();
         while balances.peek().is_some() {
             audit.add_entry(
                 shard,

@@ -9,7 +9,8 @@ use rubicon_deploy::OpeningAccounts;
 use super::generator::MAX_AMOUNT;
 use super::population::Population;
 use super::ranking::Ranking;
-use super::sampler::{compute_zipf_weight, sum_zipf_weights};
+use super::sampler::sum_zipf_weights;
+use super::zipf_ranks::compute_zipf_weight;
 use crate::timeline::Timeline;
 use crate::workload::{Class, Distribution, Workload};
 

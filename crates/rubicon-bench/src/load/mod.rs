@@ -12,6 +12,7 @@ mod population;
 mod ranking;
 mod sampler;
 mod traffic;
+mod zipf_ranks;
 
 use rand::SeedableRng;
 use rubicon_types::Hash;

@@ -11,10 +11,6 @@ use rubicon_types::{Address, ShardId, ShardSet};
 use super::ranking::Ranking;
 use crate::workload::{Distribution, Workload};
 
-/// Up to this many addresses are kept, 512 MiB, which saves about 1 µs for each drawn account.
-const MAX_CACHED_ADDRESSES: u32 = 1 << 24;
-const CHUNK_LENGTH: usize = 8192;
-
 /// A test account, with the index that gives its key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Account {
@@ -33,9 +29,7 @@ pub(crate) struct Population {
     /// For each hot account in the order of their indexes, the number of ordinary accounts before it.
     hot_positions: Vec<u32>,
     hot_indexes: Vec<u32>,
-    table: AddressTable,
-    /// Every address by its index, or none.
-    pub(super) cached_addresses: Vec<Address>,
+    pub table: AddressTable,
 }
 
 impl Population {
@@ -50,7 +44,6 @@ impl Population {
             hot_positions: Vec::new(),
             hot_indexes: Vec::new(),
             table: keys.create_address_table(workload.accounts),
-            cached_addresses: Vec::new(),
             keys,
         };
         let (mut hot_indexes, mut sets) =
@@ -83,7 +76,7 @@ impl Population {
     }
 
     /// Like [`Self::new`], and lists the ordinary accounts of `shards` and of each shard that a
-    /// distribution names. That derives every address once.
+    /// distribution names. That derives the shard of every account.
     pub fn load(workload: &Workload, key_seed: u64, mut shards: ShardSet) -> Result<Self> {
         for distribution in workload.list_distributions() {
             if let Distribution::OneShard { shard } = distribution {
@@ -91,23 +84,29 @@ impl Population {
             }
         }
         let mut population = Self::new(workload, key_seed)?;
-        let (keys, count) = (&population.keys, population.account_count);
-        population.ordinary = list_test_indexes(keys, count, workload.shards, shards);
+        let (table, count) = (&population.table, population.account_count);
+        population.ordinary = list_test_indexes(table, count, workload.shards, shards);
         (population.ordinary.par_iter_mut()).for_each(|indexes| {
             indexes.retain(|index| population.hot_indexes.binary_search(index).is_err());
         });
-        if count <= MAX_CACHED_ADDRESSES {
-            let mut addresses = vec![Address::default(); count as usize];
-            (addresses.par_chunks_mut(CHUNK_LENGTH).enumerate()).for_each(|(index, chunk)| {
-                let start = (index * CHUNK_LENGTH) as u64;
-                chunk.copy_from_slice(&keys.derive_addresses(start..start + chunk.len() as u64));
-            });
-            population.cached_addresses = addresses;
-        }
         Ok(population)
     }
 
-    /// Iterates over the funded accounts of the loaded `shard`, hot ones included.
+    /// Iterates over the ascending indexes of the loaded `shard`'s funded accounts, hot ones included.
+    pub fn iter_indexes(&self, shard: ShardId) -> impl Iterator<Item = u32> {
+        let hot_accounts =
+            (self.hot_sets.values().flatten()).filter(|account| self.get_shard(account) == shard);
+        let mut hot_indexes = Vec::from_iter(hot_accounts.map(|account| account.index));
+        hot_indexes.sort_unstable();
+        let mut hot = hot_indexes.into_iter().peekable();
+        let mut ordinary = self.ordinary[shard.index()].iter().copied().peekable();
+        std::iter::from_fn(move || {
+            let next_ordinary = ordinary.peek().copied().unwrap_or(u32::MAX);
+            (hot.next_if(|index| *index < next_ordinary)).or_else(|| ordinary.next())
+        })
+    }
+
+    /// Iterates over the funded accounts of the loaded `shard`, hot ones first.
     pub fn list_accounts(&self, shard: ShardId) -> impl Iterator<Item = Account> {
         let hot_accounts = (self.hot_sets.values().flatten().copied())
             .filter(move |account| self.get_shard(account) == shard);
@@ -121,14 +120,7 @@ impl Population {
     ) -> impl Iterator<Item = Account> {
         let derive_batch = move || {
             let batch = Vec::from_iter(indexes.by_ref().take(AddressTable::BATCH_LENGTH));
-            let addresses = match self.cached_addresses.is_empty() {
-                true => self.table.derive_addresses(&batch),
-                false => (batch
-                    .iter()
-                    .map(|index| self.cached_addresses[*index as usize]))
-                .collect(),
-            };
-            (!batch.is_empty()).then(|| addresses.into_iter().zip(batch))
+            (!batch.is_empty()).then(|| self.table.derive_addresses(&batch).into_iter().zip(batch))
         };
         (std::iter::from_fn(derive_batch).flatten())
             .map(|(address, index)| Account { address, index })

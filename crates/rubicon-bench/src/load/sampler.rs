@@ -3,12 +3,12 @@
 use anyhow::{Result, bail, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
-use rand_distr::{Zipf, weighted::WeightedAliasIndex};
+use rand_distr::Zipf;
 use rubicon_ledger::AddressTable;
 use rubicon_types::{Address, ShardId};
 
 use super::population::{Account, Population};
-use super::{Random, ranking::Ranking};
+use super::{Random, ranking::Ranking, zipf_ranks::ZipfRanks};
 use crate::workload::Distribution;
 
 /// Unfunded senders have key indexes above those of all funded accounts.
@@ -33,8 +33,8 @@ impl DrawnAccounts {
 /// A sender distribution conditioned on one shard.
 pub(super) enum SenderSampler {
     Uniform(DrawnAccounts),
-    /// Draws an index into the shard's ordinary accounts.
-    Weighted(WeightedAliasIndex<f64>, DrawnAccounts),
+    /// Draws the rank of one of the shard's ordinary accounts.
+    Zipf(ZipfRanks, Ranking, DrawnAccounts),
     OneOf(Vec<Account>),
     /// The index of the last drawn ordinary account.
     RoundRobin(usize, DrawnAccounts),
@@ -61,15 +61,10 @@ impl SenderSampler {
         Ok(match distribution {
             Distribution::Zipf { exponent, set } if !indexes.is_empty() => {
                 let ranking = Ranking::new(seed, set, total_count);
-                let weights: Vec<f64> = (indexes.iter())
-                    .map(|index| ranking.get_rank(population.get_position(*index)))
-                    .map(|rank| compute_zipf_weight(rank, *exponent))
-                    .collect();
-                let share = weights.iter().sum::<f64>() / sum_zipf_weights(total_count, *exponent);
-                (
-                    Self::Weighted(WeightedAliasIndex::new(weights)?, drawn),
-                    share,
-                )
+                let get_rank = |index: &u32| ranking.get_rank(population.get_position(*index));
+                let ranks = ZipfRanks::new(indexes.iter().map(get_rank).collect(), *exponent)?;
+                let share = ranks.sum_weights() / sum_zipf_weights(total_count, *exponent);
+                (Self::Zipf(ranks, ranking, drawn), share)
             }
             Distribution::Uniform | Distribution::Zipf { .. } | Distribution::SameShard => {
                 (Self::Uniform(drawn), uniform_share)
@@ -98,9 +93,9 @@ impl SenderSampler {
         let ordinary = &population.ordinary[shard.index()];
         let account = match self {
             Self::Uniform(drawn) => drawn.take_next(population, || draw_uniform(ordinary, random)),
-            Self::Weighted(weights, drawn) => {
-                drawn.take_next(population, || ordinary[random.sample(&*weights)])
-            }
+            Self::Zipf(ranks, ranking, drawn) => drawn.take_next(population, || {
+                population.get_index(ranking.get_position(ranks.draw_rank(random)))
+            }),
             Self::OneOf(accounts) => draw_uniform(accounts, random),
             Self::RoundRobin(index, drawn) => drawn.take_next(population, || {
                 *index = (*index + 1) % ordinary.len();
@@ -221,11 +216,6 @@ fn draw_fresh_sender(
                 .filter(|(_, address)| address.shard(shard_count) == shard),
         );
     }
-}
-
-/// The weight of the zero-based `rank`.
-pub(super) fn compute_zipf_weight(rank: u32, exponent: f64) -> f64 {
-    (f64::from(rank) + 1.0).powf(-exponent)
 }
 
 /// Sums `rank^-exponent` over `1..=count`, with the midpoint rule for the long, flat tail.

@@ -3,6 +3,7 @@
 mod agreement;
 mod bounds;
 mod emulated;
+mod point_sums;
 mod products;
 mod untrusted_roots;
 

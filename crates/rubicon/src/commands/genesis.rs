@@ -112,6 +112,9 @@ pub struct Arguments {
     /// The genesis.json of an earlier run with these arguments. Saves building other hosts' shards.
     #[arg(long, value_name = "FILE")]
     expected_genesis: Option<PathBuf>,
+    /// Write no opening states. Each host then builds its own, with --only-host and --expected-genesis.
+    #[arg(long, conflicts_with_all = ["only_host", "expected_genesis"])]
+    skip_states: bool,
 }
 
 /// Writes the deployment and prints its summary.
@@ -120,12 +123,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = OutputOptions {
         only_host: arguments.only_host,
         expected_genesis_file: arguments.expected_genesis,
+        skips_states: arguments.skip_states,
         enable_fault_hooks: arguments.enable_fault_hooks,
     };
     let hosts = HostList::load(&arguments.hosts)?;
     let deployment = create_deployment(&spec, &hosts, &options, &arguments.output)?;
     print_summary(&deployment);
     print_risks(&spec);
+    if options.skips_states {
+        println!(
+            "\nCopy {} to each host, and repeat this command there with\n  --only-host NAME --expected-genesis FILE\nin place of --skip-states.",
+            arguments.output.join("genesis.json").display()
+        );
+        return Ok(());
+    }
     if options.only_host.is_some() || hosts.hosts.len() == 1 {
         let name = options.only_host.as_ref().unwrap_or(&hosts.hosts[0].name);
         println!(

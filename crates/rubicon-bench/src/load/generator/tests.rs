@@ -60,17 +60,15 @@ fn same_seed_gives_the_same_load() {
 }
 
 #[test]
-fn parts_that_hold_only_their_own_shard_and_no_address_generate_the_same_load() {
+fn parts_that_hold_only_their_own_shard_generate_the_same_load() {
     for fields in [
         "sender = { dist = 'zipf', exponent = 1, set = 'a' }\nreceiver = { dist = 'uniform' }",
         "sender = { dist = 'hot', n = 40, set = 'a' }\nreceiver = { dist = 'one_shard', shard = 2 }",
     ] {
         let workload = parse_class(fields).unwrap();
         let load_part = |shard| {
-            let mut population =
-                Population::load(&workload, 1, [shard].into_iter().collect()).unwrap();
+            let population = Population::load(&workload, 1, [shard].into_iter().collect()).unwrap();
             assert!(shard == ShardId(3) || population.ordinary[3].is_empty());
-            population.cached_addresses.clear();
             Arc::new(population)
         };
         assert_eq!(
