@@ -29,7 +29,9 @@ pub struct ChainSpec {
     pub shard_count: u8,
     /// The number of validators.
     pub validator_count: u16,
-    /// Validators per shard. `None` is all of them.
+    /// Validators per shard. A smaller committee divides the re-execution among the validators. The default,
+    /// `None`, is all of them, because a faulty third of one committee breaks the guarantees. Set it only
+    /// if no validator can carry the whole load (`journal/five-million.md`).
     pub committee_size: Option<u16>,
     /// The processes over which each validator spreads its shards. Some may get none.
     pub verifiers_per_validator: u16,

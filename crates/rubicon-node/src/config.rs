@@ -109,12 +109,15 @@ pub struct NodeConfig {
     pub worker_thread_count: Option<NonZeroUsize>,
     /// Threads for signatures and execution. Defaults to the number of cores.
     pub compute_thread_count: Option<NonZeroUsize>,
-    /// Memory that the process touches in advance, so that a burst does not wait for new pages.
+    /// Memory that the process touches in advance, so that a burst does not wait for new pages. It is 0 by
+    /// default, because it delays the start and is never returned. Set it on a virtual machine under heavy
+    /// load, as `genesis` does for a large chain (`journal/allocator.md`).
     #[serde(default)]
     pub min_resident_mib: u64,
     /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
     pub disk_budget_mib: Option<NonZeroU64>,
-    /// How long an indexer keeps the history. By default it keeps all of it.
+    /// How long an indexer keeps the history, which bounds its disk. By default it keeps all of it, because
+    /// it cannot answer for a deleted period. Set it if the index outgrows the disk (`journal/index-partitions.md`).
     pub retention_hours: Option<NonZeroU64>,
     /// The log format.
     #[serde(default)]

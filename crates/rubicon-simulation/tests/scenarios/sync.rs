@@ -247,7 +247,7 @@ fn block_at_the_work_limit_is_streamed_stored_and_fetched() {
 }
 
 #[test]
-fn download_over_a_slow_link_outlasts_snapshot_rotation() {
+fn download_over_a_slow_link_outlasts_two_prunings_of_its_provider() {
     let disk_budgets_bytes = vec![ChainParameters::SMALL_DISK_BUDGET_BYTES];
     run_scenario(
         1,
@@ -286,7 +286,7 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
                 })
                 .await;
 
-            // The provider's saved state at each chunk request.
+            // The provider of each chunk request, and the files of its saved state.
             let observations = Arc::new(Mutex::new(Vec::new()));
             let (filter_cluster, filter_observations) = (cluster.clone(), observations.clone());
             cluster.set_filter(move |delivery| {
@@ -296,6 +296,7 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
                 {
                     let store = filter_cluster.get_node(delivery.recipient).unwrap().store;
                     filter_observations.lock().push((
+                        delivery.recipient,
                         store.list_snapshots(DESTINATION.0),
                         store.list_change_files(DESTINATION.0),
                     ));
@@ -313,8 +314,11 @@ fn download_over_a_slow_link_outlasts_snapshot_rotation() {
             cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
             wait_until_ready(cluster, joiner, 40_000).await;
             set_rate(None);
-            let observations = observations.lock();
-            assert_ne!(observations.first(), observations.last());
+            let mut observations = observations.lock();
+            let first_provider = observations[0].0;
+            observations.retain(|(provider, ..)| *provider == first_provider);
+            observations.dedup();
+            assert!(observations.len() >= 3, "{observations:?}");
         },
     );
 }

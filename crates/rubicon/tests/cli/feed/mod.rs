@@ -133,7 +133,7 @@ fn feed_has_every_statement_and_resumes_from_each_cursor() {
         accounts[0],
         u64::MAX / 2
     );
-    devnet.run_failing_client(&too_much, "not paid");
+    devnet.run_failing_client(&too_much, "balance is below the amounts plus the fee");
     run_as(
         4,
         &format!("pay --to {} --amount 80 --reference last", accounts[1]),

@@ -18,6 +18,7 @@ use tokio::{net::TcpListener, runtime::Runtime};
 
 use crate::common::parse_json;
 
+const MAX_BODY_BYTES: usize = 20_000;
 const KEY: &[u8; 24] = b"the receiver's own bytes";
 
 /// What the receiver has stored. It survives a kill.
@@ -63,6 +64,9 @@ async fn handle_request(store: &Mutex<Store>, headers: HeaderMap, body: String) 
     let expected = format!("v1,{}", BASE64_STANDARD.encode(tag));
     if !(get_header("webhook-signature").split(' ')).any(|signature| signature == expected) {
         return StatusCode::UNAUTHORIZED;
+    }
+    if body.len() > MAX_BODY_BYTES {
+        return StatusCode::PAYLOAD_TOO_LARGE;
     }
     let is_silent = {
         let mut store = store.lock().unwrap();
@@ -115,7 +119,9 @@ impl WebhookReceiver {
     /// The `webhook` field of a receiver.
     pub fn describe_sink(&self) -> String {
         let url = format!("http://{}/hook", self.address);
-        format!("webhook = {{ url = '{url}', secret_file = 'secrets', max_body_bytes = 20000 }}")
+        format!(
+            "webhook = {{ url = '{url}', secret_file = 'secrets', max_body_bytes = {MAX_BODY_BYTES} }}"
+        )
     }
 
     /// The contents of that `secret_file`, in which the receiver's secret follows a retired one.
