@@ -31,11 +31,11 @@ struct OpenBlock {
 }
 
 /// The outstanding action that changes the state.
-#[derive(Clone, Copy)]
 enum Job {
     Build {
         id: ProposalId,
-        is_sealed: bool,
+        /// The proposal, if it is sealed. Its id can repeat after a step back of the clock.
+        sealed: Option<Proposal>,
         inbound_version: u64,
     },
     Sync,
@@ -121,7 +121,7 @@ impl Builder {
         {
             self.job = Some(Job::Build {
                 id: candidate.proposal.id(),
-                is_sealed: candidate.proposal.is_sealed,
+                sealed: get_sealed(candidate).cloned(),
                 inbound_version: context.inbound_version,
             });
             context.push_action(Action::Build(job));
@@ -192,7 +192,7 @@ impl Builder {
     ) -> Option<ProposalId> {
         let Some(Job::Build {
             id,
-            is_sealed,
+            sealed,
             inbound_version,
         }) = self.job.take()
         else {
@@ -200,7 +200,7 @@ impl Builder {
         };
         self.update_blocks(result);
         let candidate = (candidates.find_by_id(id)).filter(|entry| {
-            entry.proposal.is_sealed == is_sealed && entry.stage == Stage::Building
+            get_sealed(entry) == sealed.as_ref() && entry.stage == Stage::Building
         })?;
         match result {
             Ok(None) => {}
@@ -215,7 +215,7 @@ impl Builder {
             }
             Err(error) => candidate.refuse(&error.clone().into()),
         }
-        is_sealed.then_some(id)
+        sealed.map(|_| id)
     }
 
     fn update_blocks(&mut self, result: &Result<Option<Arc<Header>>, BuildError>) {
@@ -232,6 +232,10 @@ impl Builder {
             (Err(_), _) => self.open_block = None,
         }
     }
+}
+
+fn get_sealed<B>(candidate: &Candidate<B>) -> Option<&Proposal> {
+    Some(&candidate.proposal).filter(|proposal| proposal.is_sealed)
 }
 
 /// Returns `input` with its data, if that may be here.

@@ -35,6 +35,8 @@ pub(crate) struct Context<B> {
     pub actions: VecDeque<Action<B>>,
     /// The arguments of each outstanding [`Action::SyncLog`].
     pub pending_syncs: Vec<(ProposalId, u32)>,
+    /// The proposal of each outstanding [`Action::CheckSignatures`].
+    pub pending_checks: Vec<ProposalId>,
     /// The earliest monotonic time that a pending decision waits for.
     pub deadline_ms: Option<MonotonicMs>,
 }

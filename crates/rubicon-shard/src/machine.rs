@@ -85,6 +85,15 @@ pub struct MachineStatus {
     pub voted_height: u64,
 }
 
+/// Removes `key` once from `pending`, and returns whether that was its last request. A proposal's id can
+/// repeat after a step back of the clock, so an earlier result may be that of other inputs.
+fn complete_request<K: PartialEq>(pending: &mut Vec<K>, key: K) -> bool {
+    if let Some(index) = pending.iter().position(|other| *other == key) {
+        pending.swap_remove(index);
+    }
+    !pending.contains(&key)
+}
+
 impl<B: BatchSummary> ShardMachine<B> {
     /// Creates a replica without a state. Its first action is [`Action::LoadState`].
     pub fn new(config: ShardConfig, master: Arc<MasterState>) -> Self {
@@ -103,6 +112,7 @@ impl<B: BatchSummary> ShardMachine<B> {
                 inbound_version: 0,
                 actions: VecDeque::new(),
                 pending_syncs: Vec::new(),
+                pending_checks: Vec::new(),
                 deadline_ms: None,
             },
             candidates: Candidates::new(),
@@ -175,8 +185,9 @@ impl<B: BatchSummary> ShardMachine<B> {
             }
             Event::BuildEnded(result) => self.handle_build_result(result),
             Event::SignaturesChecked(id, are_valid) => {
+                let is_last = complete_request(&mut self.context.pending_checks, id);
                 if let Some(candidate) = self.candidates.find_by_id(id) {
-                    verifier::handle_signature_result(candidate, are_valid);
+                    verifier::handle_signature_result(candidate, are_valid, is_last);
                 }
             }
             Event::LogSynced(id, epoch) => self.handle_log_sync(id, epoch),
@@ -367,12 +378,7 @@ impl<B: BatchSummary> ShardMachine<B> {
     }
 
     fn handle_log_sync(&mut self, id: ProposalId, epoch: u32) {
-        let syncs = &mut self.context.pending_syncs;
-        if let Some(index) = syncs.iter().position(|sync| *sync == (id, epoch)) {
-            syncs.swap_remove(index);
-        }
-        // An id can repeat after a step back of the clock. Only its last sync covers the new block.
-        if syncs.contains(&(id, epoch)) {
+        if !complete_request(&mut self.context.pending_syncs, (id, epoch)) {
             return;
         }
         (self.candidates).vote_for_replaced_block(&mut self.context, id, epoch);

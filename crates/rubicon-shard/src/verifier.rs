@@ -24,17 +24,21 @@ pub(crate) fn request_signature_check<B: BatchSummary>(
         candidate.signatures = SignatureCheck::Running;
         context.record_phase("received", candidate.proposal.chain_time_ms);
         let batches = candidate.batches.values().cloned().collect();
+        context.pending_checks.push(candidate.proposal.id());
         context.push_action(Action::CheckSignatures(candidate.proposal.id(), batches));
     }
 }
 
+/// `is_last` says whether every check with the id of `candidate` has ended.
 pub(crate) fn handle_signature_result<B: BatchSummary>(
     candidate: &mut Candidate<B>,
     are_valid: bool,
+    is_last: bool,
 ) {
-    match are_valid {
-        true => candidate.signatures = SignatureCheck::Passed,
-        false => candidate.refuse(&Refusal::InvalidSignature),
+    if !are_valid {
+        candidate.refuse(&Refusal::InvalidSignature);
+    } else if is_last && candidate.signatures == SignatureCheck::Running {
+        candidate.signatures = SignatureCheck::Passed;
     }
 }
 

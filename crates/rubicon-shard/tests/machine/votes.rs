@@ -1,6 +1,6 @@
 //! A validator votes only for a block that it has executed, verified and stored durably.
 
-use rubicon_shard::{Event, Proposal};
+use rubicon_shard::{Event, Proposal, ProposalId};
 use rubicon_types::{Hash, TICK_MS};
 
 use crate::fixture::{Replica, STANDBY, START_MS, VERIFIER, create_sealed};
@@ -73,9 +73,51 @@ fn sync_from_before_a_step_back_of_the_clock_makes_no_new_block_durable() {
         replica.receive_proposal(create_proposal(50));
         assert_eq!(replica.finish_block(2), "SyncLog");
     }
-    replica.handle_event(Event::SignaturesChecked(id, true));
+    for _ in 0..2 {
+        replica.handle_event(Event::SignaturesChecked(id, true));
+    }
     let actions = [(); 2].map(|()| replica.handle_event(Event::LogSynced(id, 1)));
     assert_eq!(actions, ["", "SendVote"]);
+}
+
+/// Starts the build and the signature check of an empty block. Then steps the clock back, and delivers a
+/// proposal with the same id and the missing batch 1.
+fn repeat_proposal_id() -> (Replica, ProposalId) {
+    let mut replica = Replica::start_at(VERIFIER, 50 * TICK_MS);
+    let [first, second] = [&[][..], &[1]].map(|batches| Proposal {
+        chain_time_ms: START_MS + 50 * TICK_MS,
+        ..create_sealed(batches, 0)
+    });
+    let id = first.id();
+    assert!(replica.receive_proposal(first).contains("CheckSignatures"));
+    for clock_lag_ms in [50 * TICK_MS, 0] {
+        replica.clock_lag_ms = clock_lag_ms;
+        replica.receive_proposal(second.clone());
+    }
+    (replica, id)
+}
+
+#[test]
+fn signature_check_from_before_a_step_back_of_the_clock_passes_no_new_block() {
+    let (mut replica, id) = repeat_proposal_id();
+    replica.handle_event(Event::SignaturesChecked(id, true));
+    assert!(replica.receive_batch(1).contains("CheckSignatures"));
+
+    let (mut replica, id) = repeat_proposal_id();
+    replica.receive_batch(1);
+    replica.finish_block(2);
+    replica.finish_block(2);
+    replica.handle_event(Event::LogSynced(id, 1));
+    let actions = [(); 2].map(|()| replica.handle_event(Event::SignaturesChecked(id, true)));
+    assert_eq!(actions, ["", "SendVote"]);
+}
+
+#[test]
+fn build_from_before_a_step_back_of_the_clock_counts_for_no_new_proposal() {
+    let (mut replica, _) = repeat_proposal_id();
+    replica.receive_batch(1);
+    let actions = replica.finish_block(2);
+    assert!(actions.starts_with("Build"), "actions are {actions:?}");
 }
 
 #[test]
