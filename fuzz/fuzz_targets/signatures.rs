@@ -79,7 +79,8 @@ fn check_input(mut input: &[u8]) {
         (0..checks.len()).partition(|&index| verify_signatures_with_library(b"", [checks[index]]));
     let mut valid = Vec::from_iter(valid.into_iter().map(|index| all_items[index]));
     if whole_input.len() % 2 == 1 {
-        let length = MIN_HINTED_LENGTH + valid.len();
+        // Longer batches have wider windows, and repeated points share their buckets.
+        let length = (MIN_HINTED_LENGTH << (whole_input.len() / 2 % 6)) + valid.len();
         valid = valid.into_iter().cycle().take(length).collect();
     }
     let messages: Vec<_> = checks.iter().map(|check| check.message).collect();

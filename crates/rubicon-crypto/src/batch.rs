@@ -1,7 +1,7 @@
 //! The batch equation: `8 (Σ z R + Σ z h A - (Σ z s) B) = 0`, with a secret weight `z` per signature.
 //!
-//! A weight is one of 2^64 consecutive integers, times a fixed power of two. With an invalid
-//! signature in the batch, and all other weights fixed, at most one of them satisfies the equation.
+//! A weight is one of 2^64 consecutive integers. With an invalid signature in the batch, and all other
+//! weights fixed, at most one of them satisfies the equation.
 
 use rand::RngExt;
 
@@ -9,11 +9,11 @@ use crate::{
     BatchItem, Hint,
     decompression::{decompress_by_guesses, decompress_by_hints, decompress_by_roots},
     field::Field,
-    multiscalar::{Multipliers, WORD_COUNT, WindowPlan, sum_multiples},
+    multiscalar::{Multipliers, ShortWindows, sum_multiples},
     root_cache::RootCache,
     scalar::{ProductSum, Scalar},
     sha512::ChallengeHasher,
-    simd::{Arithmetic, Row, Vector},
+    simd::{Arithmetic, Row, Vector, prefetch},
     storage::StoredAddend,
 };
 
@@ -23,6 +23,9 @@ pub(crate) const BASE_POINT: Row = {
     bytes[0] = 0x58;
     bytes
 };
+
+/// The bits of an entry of [`KeyTerms::indexes`] that also depend on its key.
+const TAG_MASK: u32 = 0xfff << 20;
 
 /// The terms with a full scalar: one per distinct key, and that of `B`.
 struct KeyTerms<'a> {
@@ -41,15 +44,13 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
     hints: &[Hint],
     cache: Option<&RootCache>,
 ) -> bool {
-    let plan = WindowPlan::new(
-        items.len() + items.len() / WORD_COUNT,
-        F::Vector::LANE_COUNT,
-    );
+    let short_windows = ShortWindows::new(2 * items.len());
+    let bias_word = short_windows.compute_bias_word();
     let mut weight_words = vec![0u64; items.len()];
     rand::rng().fill(&mut weight_words[..]);
     let terms = F::Vector::call_outlined(
         #[inline(always)]
-        || KeyTerms::new::<F::Vector>(prefix, items, &weight_words, plan.bias_word, cache),
+        || KeyTerms::new::<F::Vector>(prefix, items, &weight_words, bias_word, cache),
     );
     let Some(KeyTerms {
         keys,
@@ -60,8 +61,8 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
     else {
         return false;
     };
-    let multipliers = Multipliers::new(plan, &scalars, &weight_words);
-    let mut points = vec![StoredAddend::default(); multipliers.count_points()];
+    let multipliers = Multipliers::new(short_windows, &scalars, &weight_words);
+    let mut points = vec![StoredAddend::IDENTITY; multipliers.count_terms() + 1];
     let (key_points, commitment_points) = points.split_at_mut(keys.len());
     let commitments = Vec::from_iter(items.iter().map(BatchItem::get_commitment));
     let remaining_keys = F::Vector::call_outlined(
@@ -90,8 +91,7 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
 }
 
 impl<'a> KeyTerms<'a> {
-    /// The weight of item `i` is `weight_words[i] - bias_word`, times 2^(64 (`i` mod 4)). That spreads
-    /// the terms of the points `R` evenly over all windows. Returns `None` if an `s` is not canonical.
+    /// The weight of item `i` is `weight_words[i] - bias_word`. Returns `None` if an `s` is not canonical.
     #[inline(always)]
     fn new<V: Vector>(
         prefix: &[u8],
@@ -108,15 +108,22 @@ impl<'a> KeyTerms<'a> {
             indexes: vec![u32::MAX; (2 * items.len()).next_power_of_two()],
         };
         let mut hasher = ChallengeHasher::new(prefix);
-        // The sums of |z| s for each power of two, and for positive and negative z.
-        let mut response_sums = [[ProductSum::default(); 2]; WORD_COUNT];
+        // The sums of |z| s for positive and negative z.
+        let mut response_sums = [ProductSum::default(); 2];
         let mut upcoming_items = items;
         for (items, words) in items
             .chunks(V::LANE_COUNT)
             .zip(weight_words.chunks(V::LANE_COUNT))
         {
             upcoming_items = &upcoming_items[items.len()..];
-            // The cache's two dependent misses overlap with the hashing.
+            // These misses overlap with the hashing.
+            for item in items {
+                prefetch(&terms.indexes[terms.locate_key(&item.public_key).0]);
+            }
+            for item in upcoming_items.iter().take(V::LANE_COUNT) {
+                prefetch(std::ptr::from_ref(item).wrapping_add(V::LANE_COUNT));
+                prefetch(item.message.as_ptr());
+            }
             if let Some(cache) = cache {
                 items
                     .iter()
@@ -125,34 +132,35 @@ impl<'a> KeyTerms<'a> {
                 next_items.for_each(|item| cache.prefetch_tags(&item.public_key));
             }
             let challenges = hasher.hash_items::<V>(items);
-            for start in (0..items.len()).step_by(WORD_COUNT) {
-                unroll!(word_shift in [0, 1, 2, 3] { if let Some(item) = items.get(start + word_shift) {
-                    let word = words[start + word_shift];
-                    let (magnitude, sign) = (word.abs_diff(bias_word), usize::from(word < bias_word));
-                    response_sums[word_shift][sign].add_product(item.decode_response()?, magnitude);
-                    let product = Scalar::multiply_digest(&challenges[start + word_shift], magnitude, word_shift);
-                    terms.add_term(&item.public_key, [product, product.negate()][sign]);
-                }});
+            for ((item, word), challenge) in items.iter().zip(words).zip(&challenges) {
+                let (magnitude, sign) = (word.abs_diff(bias_word), usize::from(*word < bias_word));
+                response_sums[sign].add_product(item.decode_response()?, magnitude);
+                let product = Scalar::multiply_digest(challenge, magnitude);
+                terms.add_term(&item.public_key, [product, product.negate()][sign]);
             }
         }
-        for (word_shift, [positive, negative]) in response_sums.into_iter().enumerate() {
-            let difference =
-                (negative.to_scalar(word_shift)).add(positive.to_scalar(word_shift).negate());
-            terms.add_term(&BASE_POINT, difference);
-        }
+        let [positive, negative] = response_sums.map(ProductSum::to_scalar);
+        terms.add_term(&BASE_POINT, negative.add(positive.negate()));
         Some(terms)
+    }
+
+    /// The slot of `key` in `indexes`, and its tag.
+    #[inline(always)]
+    fn locate_key(&self, key: &Row) -> (usize, u32) {
+        // The first bytes of a key may select its shard.
+        let hash = u32::from_le_bytes(key.as_chunks().0[4]);
+        (hash as usize & (self.indexes.len() - 1), hash & TAG_MASK)
     }
 
     #[inline(always)]
     fn add_term(&mut self, key: &'a Row, scalar: Scalar) {
-        // The first bytes of a key may select its shard.
-        let hash = u32::from_le_bytes(key.as_chunks().0[4]) as usize;
-        let slot = hash & (self.indexes.len() - 1);
-        let index = self.indexes[slot] as usize;
+        let (slot, tag) = self.locate_key(key);
+        // A different tag leaves an index that is out of range, so no other key is read.
+        let index = (self.indexes[slot] ^ tag) as usize;
         if self.keys.get(index) == Some(&key) {
             self.scalars[index] = self.scalars[index].add(scalar);
         } else {
-            self.indexes[slot] = self.keys.len() as u32;
+            self.indexes[slot] = self.keys.len() as u32 ^ tag;
             self.keys.push(key);
             self.scalars.push(scalar);
             (self.roots).push(self.cache.and_then(|cache| cache.guess_root(key)));

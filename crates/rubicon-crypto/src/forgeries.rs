@@ -80,11 +80,11 @@ pub(crate) fn find_forgeries<F: Field<Vector: Vector>>(
         for (member, &index) in (0..).zip(group) {
             let weight = weights[index] * (1 + member * factor_step);
             response_sum.add_product(responses[index].unwrap_or_default(), weight);
-            let key_scalar = Scalar::multiply_digest(&challenges[index], weight, 0);
+            let key_scalar = Scalar::multiply_digest(&challenges[index], weight);
             terms.push(Term::new(2 * index, key_scalar));
             terms.push(Term::new(2 * index + 1, Scalar([weight, 0, 0, 0])));
         }
-        terms[0] = Term::new(points.len() - 1, response_sum.to_scalar(0).negate());
+        terms[0] = Term::new(points.len() - 1, response_sum.to_scalar().negate());
         terms
     };
     let sum_groups = |groups: &[&[usize]], factor_step| {

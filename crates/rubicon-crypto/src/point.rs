@@ -23,6 +23,13 @@ const TWICE_CURVE_D: [u64; 5] = [
     0x6738cc7407977,
     0x2406d9dc56dff,
 ];
+const INVERSE_CURVE_D: [u64; 5] = [
+    0xf276cdc9f843,
+    0x3084f2a85c4bc,
+    0x6e73d982d775a,
+    0x721958b108a66,
+    0x40907ed214d5c,
+];
 const SQRT_MINUS_ONE: [u64; 5] = [
     0x61b274a0ea0b0,
     0xd5a5fc8f189d,
@@ -47,6 +54,9 @@ pub(crate) struct Addend<F> {
     pub difference: F,
     pub product: F,
 }
+
+/// An [`Addend`] with the factor Z.
+pub(crate) struct ProjectiveAddend<F>(Addend<F>, F);
 
 /// Encoded points: y, and the parity of x.
 #[derive(Clone, Copy)]
@@ -123,6 +133,30 @@ impl<F: Field> Points<F> {
         }
     }
 
+    /// Converts points with Z = 1, in one multiplication. It negates those in `negated_lanes`.
+    #[inline(always)]
+    pub fn from_addend(addend: &Addend<F>, negated_lanes: u8) -> Self {
+        let (sum, difference) = addend.select_factors(negated_lanes);
+        let twice_t = addend.product.multiply(&F::from_constant(INVERSE_CURVE_D));
+        Self {
+            x: sum.subtract(&difference).reduce(),
+            y: sum.add(&difference),
+            z: F::from_integer(2),
+            t: twice_t.negate_lanes(negated_lanes),
+        }
+    }
+
+    /// Takes from `other` the lanes whose bit is set in `lanes`.
+    #[inline(always)]
+    pub fn replace_lanes(&self, lanes: u8, other: &Self) -> Self {
+        Self {
+            x: self.x.replace_lanes(lanes, &other.x),
+            y: self.y.replace_lanes(lanes, &other.y),
+            z: self.z.replace_lanes(lanes, &other.z),
+            t: self.t.replace_lanes(lanes, &other.t),
+        }
+    }
+
     /// Returns one set bit for each lane whose order divides the cofactor 8.
     #[inline(always)]
     pub fn find_small_order_lanes(&self) -> u8 {
@@ -145,17 +179,25 @@ impl<F: Field> Points<F> {
     pub fn add_or_subtract(&self, other: &Self, negated_lanes: u8) -> Self {
         F::Vector::call_outlined(
             #[inline(always)]
-            move || {
-                let z_product = self.z.reduce().multiply(&other.z.reduce());
-                let product = (other.t.reduce()).multiply(&F::from_constant(TWICE_CURVE_D));
-                let addend = Addend {
-                    sum: other.y.add(&other.x).reduce(),
-                    difference: other.y.subtract(&other.x).reduce(),
-                    product: product.reduce(),
-                };
-                self.complete_addition(&addend, &z_product, negated_lanes)
-            },
+            move || self.add_projective(&other.to_projective_addend(), negated_lanes),
         )
+    }
+
+    #[inline(always)]
+    pub fn to_projective_addend(self) -> ProjectiveAddend<F> {
+        let product = (self.t.reduce()).multiply(&F::from_constant(TWICE_CURVE_D));
+        let addend = Addend {
+            sum: self.y.add(&self.x).reduce(),
+            difference: self.y.subtract(&self.x).reduce(),
+            product: product.reduce(),
+        };
+        ProjectiveAddend(addend, self.z.reduce())
+    }
+
+    /// Like [`Self::add_affine`], in eight multiplications.
+    #[inline(always)]
+    pub fn add_projective(&self, other: &ProjectiveAddend<F>, negated_lanes: u8) -> Self {
+        self.complete_addition(&other.0, &self.z.reduce().multiply(&other.1), negated_lanes)
     }
 
     /// Doubles `exponent` times, by section 3.3 of the paper.
@@ -183,28 +225,32 @@ impl<F: Field> Points<F> {
         )
     }
 
-    /// The letters are those of the paper. Negating the addend swaps its sum with its difference,
-    /// and negates `c`, which swaps `f` with `g`.
+    /// The letters are those of the paper.
     #[inline(always)]
     fn complete_addition(&self, addend: &Addend<F>, z_product: &F, negated_lanes: u8) -> Self {
-        let Addend {
-            sum,
-            difference,
-            product,
-        } = addend;
-        let a = (self.y.subtract(&self.x).reduce())
-            .multiply(&difference.replace_lanes(negated_lanes, sum));
-        let b =
-            (self.y.add(&self.x).reduce()).multiply(&sum.replace_lanes(negated_lanes, difference));
-        let c = self.t.reduce().multiply(product);
+        let (sum, difference) = addend.select_factors(negated_lanes);
+        let a = self.y.subtract(&self.x).reduce().multiply(&difference);
+        let b = self.y.add(&self.x).reduce().multiply(&sum);
         let (e, h) = (b.subtract(&a).reduce(), b.add(&a).reduce());
+        let c = (self.t.reduce().multiply(&addend.product)).negate_lanes(negated_lanes);
         let d = z_product.add(z_product);
         let (f, g) = (d.subtract(&c).reduce(), d.add(&c).reduce());
         Self {
             t: e.multiply(&h),
-            x: f.replace_lanes(negated_lanes, &g).multiply(&e),
-            y: g.replace_lanes(negated_lanes, &f).multiply(&h),
+            x: f.multiply(&e),
+            y: g.multiply(&h),
             z: f.multiply(&g),
         }
+    }
+}
+
+impl<F: Field> Addend<F> {
+    /// The sum and the difference. Negating a point swaps them, and negates its product.
+    #[inline(always)]
+    fn select_factors(&self, negated_lanes: u8) -> (F, F) {
+        (
+            self.sum.replace_lanes(negated_lanes, &self.difference),
+            self.difference.replace_lanes(negated_lanes, &self.sum),
+        )
     }
 }

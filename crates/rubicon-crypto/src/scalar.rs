@@ -1,8 +1,8 @@
 //! Integers modulo the group order L = 2^252 + c, as little-endian words.
 
 const GROUP_ORDER: [u64; 4] = [0x5812631a5cf5d3ed, 0x14def9dea2f79cd6, 0, 1 << 60];
-/// 2^256, 2^320 and so on up to 2^704, modulo L.
-const WORD_WEIGHTS: [[u64; 4]; 8] = [
+/// 2^256, 2^320 and so on up to 2^512, modulo L.
+const WORD_WEIGHTS: [[u64; 4]; 5] = [
     [
         0xd6ec31748d98951d,
         0xc6ef5bf4737dcf70,
@@ -32,24 +32,6 @@ const WORD_WEIGHTS: [[u64; 4]; 8] = [
         0xd00e1ba768859347,
         0xceec73d217f5be65,
         0x0399411b7c309a3d,
-    ],
-    [
-        0xf98b4baa9c78f954,
-        0x0665e1db6eaba043,
-        0xcb5c63aa97a331b5,
-        0x0eec73d217f5be65,
-    ],
-    [
-        0xe372e8efd301e8d4,
-        0xad24db5f36cabecd,
-        0xf2ee573e5a6e5f71,
-        0x0b5c63aa97a331b4,
-    ],
-    [
-        0x08b75da238929add,
-        0x8438a23a6dac7e11,
-        0x9e530b773599cec7,
-        0x02ee573e5a6e5f71,
     ],
 ];
 
@@ -102,21 +84,21 @@ impl Scalar {
         (words.iter().rev().lt(GROUP_ORDER.iter().rev())).then_some(Self(words))
     }
 
-    /// Returns the little-endian integer `digest` times `factor` times 2^(64 `word_shift`).
+    /// Returns the little-endian integer `digest` times `factor`.
     #[inline(always)]
-    pub fn multiply_digest(digest: &[u8; 64], factor: u64, word_shift: usize) -> Self {
+    pub fn multiply_digest(digest: &[u8; 64], factor: u64) -> Self {
         let mut product = [0; 9];
         add_multiple(&mut product, &decode_words::<8>(digest), factor);
-        Self::reduce_words(product, word_shift)
+        Self::reduce_words(product)
     }
 
-    /// Reduces `words` times 2^(64 `word_shift`). `N` is 4 to 9, and `word_shift` at most 3.
+    /// `N` is 4 to 9.
     #[inline(always)]
-    fn reduce_words<const N: usize>(words: [u64; N], word_shift: usize) -> Self {
-        let (low_words, high_words) = words.split_at(4 - word_shift);
+    fn reduce_words<const N: usize>(words: [u64; N]) -> Self {
+        let (low_words, high_words) = words.split_at(4);
         let mut sum = [0; 5];
-        sum[word_shift..4].copy_from_slice(low_words);
-        // Each of at most eight multiples is below 2^316.
+        sum[..4].copy_from_slice(low_words);
+        // Each of at most five multiples is below 2^316.
         for (word, word_weight) in high_words.iter().zip(&WORD_WEIGHTS) {
             add_multiple(&mut sum, word_weight, *word);
         }
@@ -133,7 +115,21 @@ impl Scalar {
     #[inline(always)]
     pub fn add(mut self, other: Self) -> Self {
         add_multiple(&mut self.0, &other.0, 1);
-        Self::reduce_words(self.0, 0)
+        Self::reduce_words(self.0)
+    }
+
+    /// Returns the words of the sum's residue, which is below L.
+    #[inline(always)]
+    pub fn add_canonically(mut self, other: Self) -> [u64; 4] {
+        add_multiple(&mut self.0, &other.0, 1);
+        let mut multiple = [0; 4];
+        add_multiple(&mut multiple, &GROUP_ORDER, self.0[3] >> 60);
+        let mut words = subtract_words(self.0, multiple);
+        // The quotient was at most one too large.
+        if words[3] >> 63 == 1 {
+            add_multiple(&mut words, &GROUP_ORDER, 1);
+        }
+        words
     }
 
     #[inline(always)]
@@ -154,9 +150,8 @@ impl ProductSum {
         add_multiple(&mut self.0, &scalar.0, factor);
     }
 
-    /// Returns the sum times 2^(64 `word_shift`).
-    pub fn to_scalar(self, word_shift: usize) -> Scalar {
-        Scalar::reduce_words(self.0, word_shift)
+    pub fn to_scalar(self) -> Scalar {
+        Scalar::reduce_words(self.0)
     }
 }
 
@@ -183,18 +178,17 @@ mod tests {
         let (mut sum, mut expected_sum) = (ProductSum::default(), BigUint::ZERO);
         for _ in 0..20_000 {
             let digest = draw_words::<8>(&mut rng).map(u64::to_le_bytes);
-            let ([factor], word_shift) = (draw_words(&mut rng), rng.random_range(0..4));
-            let digest = digest.as_flattened();
-            let product = Scalar::multiply_digest(digest.try_into().unwrap(), factor, word_shift);
-            let expected =
-                ((BigUint::from_bytes_le(digest) * factor) << (64 * word_shift)) % &order;
+            let ([factor], digest) = (draw_words(&mut rng), digest.as_flattened());
+            let product = Scalar::multiply_digest(digest.try_into().unwrap(), factor);
+            let expected = BigUint::from_bytes_le(digest) * factor % &order;
             sum.add_product(product, factor);
             expected_sum += &expected * factor;
+            for other in [sum.to_scalar(), product.negate(), Scalar::default()] {
+                let expected = (&expected + to_integer(other.0)) % &order;
+                assert_eq!(to_integer(product.add_canonically(other)), expected);
+            }
             for (actual, expected) in [
-                (
-                    sum.to_scalar(word_shift).add(product),
-                    (&expected_sum << (64 * word_shift)) + &expected,
-                ),
+                (sum.to_scalar().add(product), &expected_sum + &expected),
                 (product.negate(), &order - &expected),
                 (product, expected),
             ] {

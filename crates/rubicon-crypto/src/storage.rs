@@ -8,8 +8,17 @@ use crate::{
 
 /// One lane of an [`Addend`] with Z = 1, in two cache lines: five words per factor.
 #[derive(Clone, Copy, Default)]
-#[repr(align(64))]
+#[repr(align(128))]
 pub(crate) struct StoredAddend([Row; 4]);
+
+impl StoredAddend {
+    /// Its sum and its difference are 1.
+    pub const IDENTITY: Self = {
+        let mut rows = [[0; 32]; 4];
+        (rows[0][0], rows[1][8]) = (1, 1);
+        Self(rows)
+    };
+}
 
 /// One lane of [`Points`]. Row `i` has word `i` of each coordinate.
 #[derive(Clone, Copy, Default)]
@@ -25,23 +34,6 @@ pub(crate) fn load_addend<'a, F: Field<Vector: Vector>>(
         words.as_chunks_mut().0[index] = F::Vector::load_rows(#[inline(always)] |lane| &get_addend(lane).0[index]);
     });
     let factors = words.as_chunks().0;
-    Addend {
-        sum: F::from_limbs(factors[0]),
-        difference: F::from_limbs(factors[1]),
-        product: F::from_limbs(factors[2]),
-    }
-}
-
-/// Returns `addend` in every lane.
-#[inline(always)]
-pub(crate) fn broadcast_addend<F: Field<Vector: Vector>>(addend: &StoredAddend) -> Addend<F> {
-    let (words, mut factors) = (
-        addend.0.as_flattened().as_chunks().0,
-        [[F::Vector::splat(0); 5]; 3],
-    );
-    unroll!(factor in [0, 1, 2] { unroll!(index in 0..5 {
-        factors[factor][index] = F::Vector::splat(u64::from_le_bytes(words[5 * factor + index]));
-    });});
     Addend {
         sum: F::from_limbs(factors[0]),
         difference: F::from_limbs(factors[1]),

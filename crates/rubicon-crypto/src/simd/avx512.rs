@@ -112,13 +112,9 @@ impl Vector for Avx512 {
     }
 
     #[inline(always)]
-    fn as_lanes(&self) -> &[u64] {
-        unsafe { transmute::<&__m512i, &[u64; 8]>(&self.0) }
-    }
-
-    #[inline(always)]
-    fn split_limbs(words: &[u64; 4]) -> Self {
-        Self(unsafe { _mm512_cvtepu32_epi64(transmute::<[u64; 4], __m256i>(*words)) })
+    fn widen_lanes(values: &[u32]) -> Self {
+        let values: [u32; 8] = values.try_into().expect("one value per lane");
+        Self(unsafe { _mm512_cvtepu32_epi64(transmute::<[u32; 8], __m256i>(values)) })
     }
 
     #[inline(always)]

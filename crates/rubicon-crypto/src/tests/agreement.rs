@@ -171,9 +171,9 @@ fn messages_of_equal_lengths_pass_whether_or_not_a_block_is_only_padding() {
     );
 }
 
-/// Larger batches select wider windows, up to the widest.
+/// Larger batches select wider windows.
 #[test]
-fn one_forgery_fails_a_large_batch_at_each_position_of_its_weight() {
+fn one_forgery_fails_a_large_batch() {
     let mut rng = StdRng::seed_from_u64(9);
     let items = Vec::from_iter((0..12_003).map(|_| draw_item(&mut rng)));
     for (kernel, length) in list_kernels()
@@ -230,9 +230,8 @@ fn errors_of_one_signer_do_not_cancel() {
     assert_verdict(&items, false);
 }
 
-/// The weights of these two items differ only in their secret part.
 #[test]
-fn errors_at_the_same_position_of_the_weights_do_not_cancel() {
+fn errors_of_two_signers_do_not_cancel() {
     let mut rng = StdRng::seed_from_u64(11);
     let mut items = [(); 5].map(|()| draw_item(&mut rng));
     for (index, error) in [(0, Scalar::ONE), (4, -Scalar::ONE)] {

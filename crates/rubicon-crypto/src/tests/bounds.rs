@@ -196,6 +196,7 @@ fn find_coordinate_bounds<F: Field<Vector = Interval>>() -> F {
         points.find_small_order_lanes();
         let results = [
             points.add_affine(&addend, 0),
+            Points::from_addend(&addend, 0),
             points.add(&points),
             points.multiply_by_power_of_two(1),
         ];

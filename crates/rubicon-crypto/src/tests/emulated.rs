@@ -127,14 +127,8 @@ impl<const N: usize> Vector for Emulated<N> {
         self.combine_halves(self, |half, _| half.rotate_right(bit_count))
     }
 
-    fn as_lanes(&self) -> &[u64] {
-        &self.0
-    }
-
-    fn split_limbs(words: &[u64; 4]) -> Self {
-        Self(array::from_fn(|lane| {
-            words[lane * 4 / N] >> (lane * 256 / N % 64) & u64::MAX >> (64 - 256 / N)
-        }))
+    fn widen_lanes(values: &[u32]) -> Self {
+        Self(array::from_fn(|lane| values[lane].into()))
     }
 
     fn load_rows<'a>(get_row: impl Fn(usize) -> &'a Row) -> [Self; 4] {

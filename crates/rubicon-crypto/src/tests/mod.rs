@@ -5,6 +5,7 @@ mod bounds;
 mod emulated;
 mod point_sums;
 mod products;
+mod sums;
 mod untrusted_roots;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};

@@ -18,6 +18,15 @@ fn join_limbs(limbs: [u64; 5]) -> BigUint {
         .sum()
 }
 
+/// All lanes of `vector` must be equal.
+fn read_lane<V: Vector>(vector: V) -> u64 {
+    let mut value = 0;
+    V::store_rows([vector; 4], |_, row| {
+        value = u64::from_le_bytes(row.as_chunks().0[0])
+    });
+    value
+}
+
 fn check_products<F: Field<Vector: Vector>>() {
     let (mut rng, modulus) = (StdRng::seed_from_u64(1), (BigUint::from(1u8) << 255) - 19u8);
     // Odd multiples of powers of two make products that lie halfway between multiples of 2^51.
@@ -41,7 +50,7 @@ fn check_products<F: Field<Vector: Vector>>() {
         );
         for (result, factor) in results.iter().zip([right, left]) {
             assert_eq!(
-                join_limbs(result.to_limbs().map(|limb| limb.as_lanes()[0])) % &modulus,
+                join_limbs(result.to_limbs().map(read_lane)) % &modulus,
                 join_limbs(left) * join_limbs(factor) % &modulus,
                 "{left:?} times {factor:?}"
             );
