@@ -93,12 +93,14 @@ impl PaymentRecord {
         Ok(())
     }
 
-    /// Returns the result of the record's payment that ran or can run, or else of a new one.
+    /// Returns the result of the record's payment that ran or can run, or else of a new one. After an unpaid
+    /// payment, the new one has the result of `recreate_action` in place of `action`.
     pub async fn execute_once(
         &mut self,
         client: &Client,
         signer: &AccountSigner,
         action: &Action,
+        recreate_action: impl AsyncFn() -> Result<Action>,
         options: &PayOptions,
     ) -> Result<SentPayment> {
         let earlier_count = self.payments.len();
@@ -141,9 +143,13 @@ impl PaymentRecord {
                 (Step::Done | Step::Sign, Some(sent)) => return Ok(sent),
                 (Step::Done, None) => unreachable!("a debit ends the loop"),
                 (Step::Sign, None) => {
+                    let action = match self.payments.is_empty() {
+                        true => action.clone(),
+                        false => recreate_action().await?,
+                    };
                     let store_payment = |payment: &_| self.store_new_payment(payment);
                     let sent = client
-                        .execute_action(signer.clone(), action.clone(), options, store_payment)
+                        .execute_action(signer.clone(), action, options, store_payment)
                         .await?;
                     (self.payments.len() - 1, sent.result)
                 }

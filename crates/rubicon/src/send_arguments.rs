@@ -143,15 +143,16 @@ impl SendArguments {
 
     /// Sends `action`, prints its result, and fails unless it settled.
     pub fn send_action(&self, action: Action, reference: Option<String>) -> Result<()> {
-        self.send_created_action(reference, async |_, _| Ok(action))
+        self.send_created_action(reference, async |_, _| Ok(action.clone()))
     }
 
     /// Like [`send_action`](Self::send_action), for an action that depends on the chain. `create_action` gets
-    /// the action that an earlier command with the same idempotency key signed.
+    /// the action that an earlier command with the same idempotency key signed. If that payment turns out
+    /// to be unpaid, it is called again without one, so that no new payment skips its checks.
     pub fn send_created_action(
         &self,
         reference: Option<String>,
-        create_action: impl AsyncFnOnce(&Client, Option<Action>) -> Result<Action>,
+        create_action: impl AsyncFn(&Client, Option<Action>) -> Result<Action>,
     ) -> Result<()> {
         if self.prepare {
             return self.prepare_action(reference, create_action);
@@ -184,7 +185,8 @@ impl SendArguments {
             record.check_arguments(&action, options.reference.as_deref())?;
             let earlier_payments = record.payments().to_vec();
             let currency = client.fetch_config().await?.money.currency;
-            let execution = record.execute_once(&client, &signer, &action, &options);
+            let recreate_action = async || create_action(&client, None).await;
+            let execution = record.execute_once(&client, &signer, &action, recreate_action, &options);
             let sent = run_until_interrupted(execution).await.map_err(|error| {
                 match record.payments().last() {
                     Some(payment) => {

@@ -98,6 +98,38 @@ fn holds_grants_and_controls_work_end_to_end() {
     check_reconfiguration(session);
 }
 
+/// A retry whose earlier payment failed signs a new one, so it must read the chain again.
+#[test]
+fn retry_after_a_failure_repeats_the_checks_of_its_command() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let devnet = &Devnet::start(directory, "--shards 1");
+    let session = &Session { devnet, directory };
+    let [(_, as_customer), (payee, as_payee)] = [0, 1].map(|index| session.get_party(index));
+    let shop = session.create_key("shop.key");
+    let id = session.send(&format!("pay {as_customer} --to {shop} --amount 300"));
+    let refund = format!("refund --from shop.key --payment {id} --amount 300 --idempotency-key");
+    let authorize = format!(
+        "authorize --from shop.key --to {payee} --amount 300 --duration-s 600 --idempotency-key order"
+    );
+    // The shop cannot pay the fees.
+    session.expect_error(&format!("{refund} first"), "not paid");
+    session.expect_error(&authorize, "not paid");
+    session.send(&format!("pay {as_customer} --to {shop} --amount 1000"));
+
+    session.send(&format!("{refund} second"));
+    session.wait_for_entries(&shop, 5);
+    session.expect_error(&format!("{refund} first"), "has refunded 3.00 USD");
+
+    let new_key = session.create_key("payee.key");
+    session.send(&format!("set-keys {as_payee} --key {new_key}"));
+    let hold = session.send(&authorize);
+    assert_eq!(session.send(&authorize), hold);
+    session.send(&format!(
+        "void --account {shop} --hold {hold} --from payee.key"
+    ));
+}
+
 fn check_capture_and_refund(session: &Session<'_>) {
     let [(payer, as_payer), (payee, as_payee)] = [0, 1].map(|index| session.get_party(index));
     let authorize = format!(
