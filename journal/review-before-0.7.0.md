@@ -1,0 +1,39 @@
+# Review of the mechanisms that are new in 0.7.0
+
+A model that wrote none of this code read it, one promise at a time. It ran only the tests that it names.
+
+## Findings
+
+| # | Promise | Finding | State |
+|---|---|---|---|
+| 1 | P6 | A proposal's id, its term and tick, can repeat after a step back of the chain clock. If the first proposal's signature check or build was still running, its result counted for the second. A Byzantine owner could so get a vote for unchecked signatures. Only the log's sync had a guard | Fixed. `signature_check_from_before_a_step_back_of_the_clock_passes_no_new_block` and `build_from_before_a_step_back_of_the_clock_counts_for_no_new_proposal` failed before |
+
+## What holds
+
+| Mechanism | Checked |
+|---|---|
+| Tick votes and failover votes | Each header has its own quorum, a validator counts once per shard, and a vote follows the build, the signature check and the sync. Every change of owner but a failback needs a certificate for the current term |
+| Early `master_ref` | `load_step` gives a build no queue above the final master height, and `execute_job` asserts that again |
+| Holds, grants and controls | No id of a hold or grant can return, and a missing record reads as "every number used", so a proof of expiry cannot follow an execution. Derived counter addresses have preimages of distinct lengths. A failed delegated action takes no more than its limit |
+| Checkpoints and sync | A chunk's name covers its account count, so equal names mean equal bytes. The address file is synced before a snapshot, the log before a change file, and an address that is read must have its index key. A download and a replay both end in a check of the state root |
+| Upgrade | A commitment needs the local pending approval and the lock, and `abandon` removes the approval before the lock. So no order of crashes leaves an unlocked validator that can commit |
+| Feed and relay | A trace's messages, outcomes, order and fees all follow from the final header. Headers chain by hash, and a round ends at a verified master state. A reference with a control character becomes hexadecimal, so it cannot stop PostgreSQL |
+| Python and TypeScript payers | A payment is stored before it is sent, and replaced only in a transaction that finds the same id void. Only void results return a call to the queue |
+| Archiver | Shard blocks precede master blocks, and those the marker. The scrubber retracts the acknowledgement until a refill is written |
+| FMA products | Derived again. Doubles in [2^103, 2^104) are 2^51 apart, so the remainder is within ±2^50, and the low part stays in one binade. A high part that rounds up to 2^104 still has linear bits. Only column 9 can be negative, and it folds into a limb with five low parts |
+
+Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, bd0bbee7 and 0c9e6fc6.
+
+## Changed assertions
+
+| Verdict | Commits and tests |
+|---|---|
+| As strict, on new bytes, types or constants | 2ecb9c5a, 4e712c6d, ffc947e2, 8b1b7904, 8685247f, 03d6e750, 20a1ae0b, cce4ec93, 8e98a0f1, 99709533, 5dfb4b2c, 789ce924, 580e3325, ac43a88e; `leader_with_a_slow_link_delays_one_block`; the audit's and the Python checker's rules for delegated failures |
+| The test went with its mechanism | 5f2b5434's tests of standalone certificates and the inclusion duty; the regrowth of an idle uplink limit (4f42f880), so a limit below one external now lasts up to 20 s |
+| Follows a rule that changed on purpose | `shard_without_certificates_changes_owner_only_at_the_longest_timeout`: 4.2 s in place of 3 s. Two slow-link tests turn indexed batches off, because they take live traffic as the size of stored blocks |
+| Weaker, and restored | The slow download's test compared two different providers, which always differ (715b7873). No test bounded a webhook's whole body, and the feed's test accepted any failure of a payment (fa430bc0) |
+| Weaker, and left | 5f2b5434 made `shard_advances_with_syncs_of_eight_seconds_in_its_committee` an expected failure, with 12 seeds for one (storage-5). 7ddc240d raised a limit from 5 to 8 s, with four seeds for one. The simulated client accepts `bad_signature` for any delegated payment, because that is also the answer once its hold has ended |
+
+## Switches that are off by default
+
+`RUBICON_KERNEL` had its explanation. `min_resident_mib`, `retention_hours`, `committee_size` and `read_token_keys` now have theirs.
