@@ -116,6 +116,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Actions and postings](actions.md) | One module per action, and one derivation of amounts |
 | [Review of changed assertions](review-of-changed-assertions.md) | Which tests of the groundwork became weaker |
 | [Review of saved states](review-of-state-and-sync.md) | Two leaks of private reads, and two storage faults |
+| [Review before 0.7.0](review-before-0.7.0.md) | Each new mechanism and change, read against its promise |
 | [Index partitions](index-partitions.md) | Damage costs one day of the index |
 | [Twenty validators at saturation](twenty-validators-at-saturation.md) | Profiles and rates on real links |
 | [A disk-backed store](disk-backed-store.md) | QMDB costs three to four times the budget |

@@ -37,3 +37,12 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 ## Switches that are off by default
 
 `RUBICON_KERNEL` had its explanation. `min_resident_mib`, `retention_hours`, `committee_size` and `read_token_keys` now have theirs.
+
+## Later changes
+
+| Commit | Checked |
+|---|---|
+| ff4cdfa5 | The joint binary searches keep their invariant for every length |
+| fac434a6 | The audit's root covers the same fields as before. The point sums derive only test addresses |
+| 1d25c8f7 | No digit exceeds its window's buckets, the top window's included. Every bucket is written in each round. The interval proof covers the new formulas |
+| d0fef6af | A retried refund is checked again before a new signature |
