@@ -2,12 +2,10 @@
 //!
 //! It runs no message. It keeps the position, and commits to the accounts in the current encoding.
 
-use std::sync::Arc;
-
-use rubicon_types::{Address, Hash, Header, ProcessingPosition, Progress};
+use rubicon_types::{Hash, Header, ProcessingPosition, Progress};
 
 use crate::{
-    AddressStore, Block, BlockError, Engine, Executor, ShardState,
+    Block, BlockError, Engine, Executor, ShardState,
     hashing::StreamHasher,
     planner::Schedule,
     record::{Results, encode_record},
@@ -37,16 +35,12 @@ pub(crate) fn is_conversion(header: &Header, parent: &Header) -> bool {
 }
 
 impl<E: Executor> Engine<E> {
-    /// Builds the conversion block after `tip`. Returns it with the state in which it is final.
-    ///
-    /// # Errors
-    ///
-    /// Fails if `accounts`, which are in order of creation, repeat an address, or if `store` cannot take their addresses.
+    /// Builds the conversion block after `tip`, whose accounts `state` has from [`ShardState::from_accounts`].
+    /// Returns it with the state in which it is final.
     pub fn convert_state(
         &self,
         tip: OldTip,
-        accounts: impl IntoIterator<Item = (Address, E::Account)>,
-        store: Arc<dyn AddressStore>,
+        state: ShardState<E>,
     ) -> Result<(Block<E>, ShardState<E>), BlockError> {
         let mut header = Header {
             epoch: self.epoch,
@@ -73,8 +67,7 @@ impl<E: Executor> Engine<E> {
         };
         let body = Results::default().encode_body(&NO_CHANGES);
         header.record_hash = Hash::of(&body);
-        let state =
-            ShardState::from_accounts(self.shard, accounts, store)?.convert(header, tip.position);
+        let state = state.convert(header, tip.position);
         let record = encode_record(state.final_header(), state.final_position(), &body);
         Ok((self.decode_block(record, Vec::new())?, state))
     }

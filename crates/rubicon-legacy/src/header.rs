@@ -212,7 +212,7 @@ impl Header {
         }
     }
 
-    fn get_format_version(&self) -> u8 {
+    pub(crate) fn get_format_version(&self) -> u8 {
         if self.is_version_1() { 1 } else { 2 }
     }
 

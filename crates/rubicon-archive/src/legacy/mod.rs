@@ -68,7 +68,7 @@ impl<A: Application> ArchiveReader<A> {
                 };
                 let describe = |error| ArchiveError::new_invalid(id.format_name(), error);
                 let mut reader =
-                    legacy::StateReader::new(application, &snapshot).map_err(describe)?;
+                    legacy::StateReader::new(application, &snapshot[..]).map_err(describe)?;
                 let mut descendants = self.list_descendants(id, header);
                 while let Some(child) = descendants.read_next_header().await? {
                     let Some(block) = self.read_old_block(application, &child).await? else {
@@ -77,7 +77,7 @@ impl<A: Application> ArchiveReader<A> {
                     if child.parent_hash != reader.header().hash() {
                         return Ok(None);
                     }
-                    reader.apply_record(block.record).map_err(describe)?;
+                    reader.apply_record(&block.record).map_err(describe)?;
                 }
                 let is_reached = reader.header().hash() == header.hash();
                 is_reached

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 use rubicon_engine::{Block, BlockInputs, Engine, InboundQueue, InboundSlice, Segment, ShardState};
 use rubicon_master::{FinalMasterBlock, MasterState};
 use rubicon_replica::ShardStore;
-use rubicon_store::{AddressFile, Store};
+use rubicon_store::Store;
 use rubicon_types::{
     BaseConfig, Epoch, EpochConfig, EpochStart, Genesis, PROTOCOL_VERSION, ShardId, ShardSet,
     Slice, StartReason, StateRoots, Upgrade,
@@ -170,8 +170,7 @@ impl<A: Upgradable> ConvertedShard<A> {
         };
         let tip = old_shard.get_tip();
         let engine = create_engine(tip.master_ref);
-        let store = Arc::new(AddressFile::create_temporary());
-        let (block, mut state) = engine.convert_state(tip, old_shard.into_accounts(), store)?;
+        let (block, mut state) = engine.convert_state(tip, old_shard.into_state())?;
         let mut blocks = vec![Arc::new(block)];
         // The planner advances in every block, so this ends.
         while blocks.len() == 1

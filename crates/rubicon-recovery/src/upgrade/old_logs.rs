@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    io::{self, Read, Write},
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -20,6 +21,8 @@ use crate::sources::list_local_configs;
 /// The shard in the keys of the master chain's records.
 pub(super) const MASTER_SHARD: u8 = 255;
 const MAX_PENDING_BYTES: u64 = 64 << 20;
+/// A store's snapshot begins with a master height, which an upgrade does not use.
+const SNAPSHOT_PREFIX: [u8; 8] = [0; 8];
 
 /// The kinds of records that an upgrade reads.
 #[derive(Clone, Copy, Debug)]
@@ -48,7 +51,8 @@ pub(super) struct OldLogs {
     /// They locate the opening states.
     configs: Vec<NodeConfig>,
     used_records: Mutex<BTreeSet<(Source, RecordKey)>>,
-    used_snapshots: Mutex<BTreeMap<ShardId, (u64, Bytes)>>,
+    /// The height, and the index for [`Self::open_snapshot`].
+    used_snapshots: Mutex<BTreeMap<ShardId, (u64, usize)>>,
 }
 
 impl OldLogs {
@@ -124,24 +128,33 @@ impl OldLogs {
         &self,
         shard: ShardId,
         height: u64,
-        accept: impl Fn(&[u8]) -> Option<T>,
+        accept: impl Fn(&mut dyn Read) -> Option<T>,
     ) -> Option<T> {
-        // A store's snapshot begins with the master height that made it final.
-        let master_height = 0u64.to_le_bytes();
-        let stored = (self.stores.iter())
-            .filter_map(|store| block_on(store.read_snapshot(shard.0, height)).ok());
-        let opening = std::iter::once_with(|| {
-            let mut configs = self.configs.iter().filter(|_| height == 0);
-            let mut reader = configs.find_map(|config| config.open_genesis_state(shard))?;
-            let mut bytes = master_height.to_vec();
-            reader.read_to_end(&mut bytes).ok()?;
-            Some(Bytes::from(bytes))
-        });
-        stored.chain(opening.flatten()).find_map(|bytes| {
-            let value = accept(bytes.get(master_height.len()..)?)?;
-            self.used_snapshots.lock().insert(shard, (height, bytes));
+        (0..=self.stores.len()).find_map(|store_index| {
+            let value = accept(&mut block_on(self.open_snapshot(
+                shard,
+                height,
+                store_index,
+            ))?)?;
+            (self.used_snapshots.lock()).insert(shard, (height, store_index));
             Some(value)
         })
+    }
+
+    /// Opens a snapshot of the store with `store_index`, or past the last store, the opening state.
+    async fn open_snapshot(
+        &self,
+        shard: ShardId,
+        height: u64,
+        store_index: usize,
+    ) -> Option<Box<dyn Read + Send>> {
+        let Some(store) = self.stores.get(store_index) else {
+            let mut configs = self.configs.iter().filter(|_| height == 0);
+            return configs.find_map(|config| config.open_genesis_state(shard));
+        };
+        let mut reader = store.open_snapshot(shard.0, height).await.ok()?;
+        reader.read_exact(&mut { SNAPSHOT_PREFIX }).ok()?;
+        Some(Box::new(reader))
     }
 
     /// Appends every record and snapshot that a search has returned to `output`, unchanged.
@@ -153,8 +166,15 @@ impl OldLogs {
                 output.sync().await?;
             }
         }
-        for (shard, (height, bytes)) in self.used_snapshots.into_inner() {
-            (output.write_snapshot(shard.0, height, move |file| file.write_all(&bytes))).await?;
+        let used_snapshots = std::mem::take(&mut *self.used_snapshots.lock());
+        for (shard, (height, store_index)) in used_snapshots {
+            let mut reader = (self.open_snapshot(shard, height, store_index).await)
+                .with_context(|| format!("cannot reopen snapshot {height} of shard {shard}"))?;
+            let write = move |file: &mut dyn Write| {
+                file.write_all(&SNAPSHOT_PREFIX)?;
+                io::copy(&mut reader, file).map(drop)
+            };
+            output.write_snapshot(shard.0, height, write).await?;
         }
         Ok(())
     }

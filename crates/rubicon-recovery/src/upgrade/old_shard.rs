@@ -1,17 +1,20 @@
 //! One shard's verified state, blocks and slices in the old logs.
 
+use std::{io::Read, sync::Arc};
+
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use rubicon_engine::{AccountOf, OldTip};
+use rubicon_engine::{AddressStore, OldTip, ShardState};
 use rubicon_legacy::{
-    Block, LoggedBlock, LoggedSlice, Record, State, read_final_state, read_snapshot_header,
+    Block, LoggedBlock, LoggedSlice, Record, StateReader,
     view::{convert, to_live_slice, to_old_header},
 };
+use rubicon_store::AddressFile;
 use rubicon_types::{Address, Genesis, Hash, Header, ProcessingPosition, ShardId, Slice, decode};
 
 use super::{
     SOURCE_ADVICE,
-    application::{OldAccountOf, Upgradable},
+    application::Upgradable,
     old_logs::{OldKind, OldLogs, create_key},
 };
 
@@ -21,8 +24,48 @@ pub(super) struct OldShard<'a, A: Upgradable> {
     chain_id: Hash,
     shard_count: u8,
     tip: Header,
+    accounts: ConvertedAccounts<A>,
+}
+
+/// A verified old state, in the current encoding.
+struct ConvertedAccounts<A: Upgradable> {
     position: ProcessingPosition,
-    state: State<OldAccountOf<A>>,
+    state: ShardState<A::Executor>,
+    addresses: Arc<AddressFile>,
+}
+
+impl<A: Upgradable> ConvertedAccounts<A> {
+    /// Converts the accounts of `reader` chunk by chunk. Returns `None` if they do not match its header.
+    fn read(mut reader: StateReader<'_, A::Legacy, impl Read>) -> Option<Result<Self>> {
+        let (shard, addresses) = (
+            reader.header().shard,
+            Arc::new(AddressFile::create_temporary()),
+        );
+        let mut is_valid = false;
+        let read_chunk = || {
+            let chunk = reader.read_chunk().ok()?;
+            is_valid = chunk.is_none();
+            chunk
+        };
+        let mut accounts = (std::iter::from_fn(read_chunk).fuse().flatten())
+            .map(|(address, account)| (address, A::convert_account(account)));
+        let state = ShardState::from_accounts(shard, accounts.by_ref(), addresses.clone());
+        // Only the root tells whether a failure is that of the snapshot.
+        accounts.for_each(drop);
+        is_valid.then(|| {
+            Ok(Self {
+                position: convert(reader.position())?,
+                state: state.with_context(|| format!("cannot convert shard {shard}"))?,
+                addresses,
+            })
+        })
+    }
+
+    fn get_address(&self, index: u32) -> Option<Address> {
+        let mut address = [Address::default()];
+        self.addresses.read_addresses(&[index], &mut address);
+        (u64::from(index) < self.state.final_header().account_count).then_some(address[0])
+    }
 }
 
 /// A verified block.
@@ -40,15 +83,19 @@ impl<'a, A: Upgradable> OldShard<'a, A> {
         let legacy = application.create_legacy(genesis);
         let snapshot_heights = logs.list_snapshot_heights(shard);
         let (mut height, mut hash) = (tip.height, tip.hash());
-        let state = loop {
-            let accept = |bytes: &[u8]| {
-                (read_snapshot_header(bytes).ok()).filter(|header| header.hash() == hash)?;
-                read_final_state(&legacy, bytes, records.iter().rev().cloned()).ok()
+        let accounts = loop {
+            let accept = |snapshot: &mut dyn Read| {
+                let mut reader = (StateReader::new(&legacy, snapshot).ok())
+                    .filter(|reader| reader.header().hash() == hash)?;
+                (records.iter().rev())
+                    .try_for_each(|record| reader.apply_record(record))
+                    .ok()?;
+                ConvertedAccounts::read(reader)
             };
             if snapshot_heights.contains(&height)
-                && let Some(state) = logs.find_snapshot(shard, height, accept)
+                && let Some(accounts) = logs.find_snapshot(shard, height, accept)
             {
-                break state;
+                break accounts?;
             }
             let key = create_key(OldKind::ShardBlock, shard.0, height, hash);
             let record = logs.find_record(key, |payload| {
@@ -67,8 +114,7 @@ impl<'a, A: Upgradable> OldShard<'a, A> {
             chain_id: genesis.compute_chain_id(),
             shard_count: genesis.shard_count(),
             tip: tip.clone(),
-            position: convert(&state.position)?,
-            state,
+            accounts,
         })
     }
 
@@ -83,15 +129,14 @@ impl<'a, A: Upgradable> OldShard<'a, A> {
             end_lt: header.end_lt,
             total_fees: header.total_fees,
             last_bounce_master_height: header.get_bounce_bound(),
-            position: self.position.clone(),
+            position: self.accounts.position.clone(),
             progress: header.progress.clone(),
         }
     }
 
-    /// The converted accounts, in order of creation.
-    pub fn into_accounts(self) -> impl Iterator<Item = (Address, AccountOf<A>)> {
-        (self.state.accounts.into_iter())
-            .map(|(address, account)| (address, A::convert_account(account)))
+    /// The converted accounts, as a state at height 0.
+    pub fn into_state(self) -> ShardState<A::Executor> {
+        self.accounts.state
     }
 
     /// The block with `header`, if a log has all of it.
@@ -112,7 +157,7 @@ impl<'a, A: Upgradable> OldShard<'a, A> {
                 &self.chain_id,
                 self.shard_count,
                 &batches,
-                &|index| self.state.get_address(index),
+                &|index| self.accounts.get_address(index),
             );
             block.ok().map(OldBlock)
         })
