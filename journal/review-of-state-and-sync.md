@@ -29,7 +29,8 @@ The store's log and pruning code, the archiver's writer and scrubber, the upgrad
 
 ## Outcome
 
-Both leaks are fixed, without a test: each needs a race or a timeout. The two low findings are open, as state-3 and state-4.
+Both leaks are fixed, without a test: each needs a race or a timeout. The two low findings, state-3 and state-4, were fixed later, each with a test.
+A restart now deletes only a snapshot whose own bytes are damaged. A state whose master block is unknown cannot be captured, so it is neither offered nor saved. That is cheaper than the download in the table.
 
 Another model read the account and absence proofs, the chunks' verification, the plain column's snapshots, `groups_hash`, the ledger's holds, grants and controls, the owner's batch equation,
 the state download, the vote guard and the master chain's part of b9f0398b. It found one fault, the flooded bucket (state-1). It read the FMA products without deriving their bounds again.

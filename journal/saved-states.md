@@ -102,4 +102,4 @@ outage was added, during which every file left the page cache. The audit was cle
 
 ## Not changed
 
-- The upgrade holds each old state in memory, at about a third of what the old replicas needed. Old snapshots are single objects.
+- An indexer that rebuilds the history of an earlier release holds one shard's old balances at a time. Old snapshots are single objects.

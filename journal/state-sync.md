@@ -49,9 +49,20 @@ That delays readiness, but not voting.
 
 In one run with two shards of 2 million accounts at 8,000 payments/s, on the same busy machine, a verifier that had been paused for 47 s was synced 0.7 and 2.7 s after it resumed.
 
+## The old state during a download
+
+A replica kept its old state until the new one was complete: 29 bytes per account, so over 256 MiB from 9 million accounts in a shard. A large state is now saved and freed once a manifest has arrived.
+
+| If the download then fails | Verdict |
+|---|---|
+| Tell the state machine that there is no state | A second way for the final height to fall, in every user of it |
+| Hold the state's lock throughout | A pruning would wait for the download |
+| **Read the disk again, as at a restart.** If that does not reach the same height, repeat the download | The state machine sees only a failed request |
+
+The address index stays, about 11 bytes per account by calculation, because the stored batches that the replica serves name their senders by index. So the limit is now met up to about 24 million accounts in a shard.
+
 ## What remains
 
-- A replica keeps its old state until the new one is complete. That is 29 bytes per account for one or two shards, so over 256 MiB from 9 million accounts in a shard. Dropping it first needs a way back to the disk's state when a download fails.
 - A needed verifier behind three times its steady traffic now catches up 27 s of blocks in 29 s, without a duplicate response, while the owners' repeated proposals take half of its link. Those proposals then keep the shard stalled, so that known issue stays.
 - The effect of a download on others' latency has not been measured on real links.
 

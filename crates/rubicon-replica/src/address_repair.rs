@@ -6,25 +6,37 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use rubicon_engine::{AddressStore, Application, CHUNK_ACCOUNT_COUNT, StateImport};
+use rubicon_engine::{AddressStore, Application, CHUNK_ACCOUNT_COUNT, ShardState, StateImport};
 use rubicon_runtime::Priority;
 use rubicon_types::Address;
 
-use crate::{chain::SharedChain, protocol::Request};
+use crate::{
+    captures::Capture, chain::SharedChain, context::ShardMapWatch, protocol::Request,
+    snapshot::Snapshots,
+};
 use rubicon_fetch::Demand;
 
 /// The pause between two scrubs. It is 4.4 hours for 16 million accounts.
 const SCRUB_PAUSE_US_PER_ACCOUNT: u64 = 1_000;
 const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(86_400);
+/// The first scrub waits at most this long for the shard's next block.
+const MAX_RESUME_WAIT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
-pub(crate) async fn keep_addresses(chain: Arc<SharedChain<impl Application>>) {
+pub(crate) async fn keep_addresses<A: Application>(
+    chain: Arc<SharedChain<A>>,
+    shard_watch: ShardMapWatch<Snapshots<A>>,
+) {
+    let scrub = async {
+        wait_until_resumed(&chain, shard_watch).await;
+        scrub_addresses(&chain).await
+    };
     let never = tokio::select! {
         biased;
         never = repair_damage(&chain) => never,
         never = flush_new_addresses(&chain) => never,
-        never = scrub_addresses(&chain) => never,
+        never = scrub => never,
     };
     match never {}
 }
@@ -46,12 +58,30 @@ async fn flush_new_addresses(chain: &SharedChain<impl Application>) -> Infallibl
     }
 }
 
+/// Leaves the disk to the snapshots that this process's shards, or other processes, still load.
+async fn wait_until_resumed<A: Application>(
+    chain: &SharedChain<A>,
+    shard_watch: ShardMapWatch<Snapshots<A>>,
+) {
+    let shards = shard_watch.borrow().clone();
+    for snapshots in shards.values() {
+        snapshots.chain.wait_until_recovered().await;
+    }
+    let shard = &chain.blocks;
+    shard.wait_for_status(|status| status.has_state).await;
+    let resumption = shard.wait_for_status(|status| status.final_height > status.installed_height);
+    (shard.process.runtime.timeout(MAX_RESUME_WAIT, resumption)).await;
+}
+
 /// The first scrub also fills the page cache, with sequential reads.
 async fn scrub_addresses<A: Application>(chain: &Arc<SharedChain<A>>) -> Infallible {
     let (shard, runtime) = (&chain.blocks, &chain.blocks.process.runtime);
     loop {
-        shard.wait_for_status(|status| status.has_state).await;
-        let manifest = chain.capture_state().await.snapshot.manifest().clone();
+        let read_manifest = |capture: Capture<_>| capture.snapshot.manifest().clone();
+        let Some(manifest) = chain.capture_state().await.map(read_manifest) else {
+            shard.height_advanced.notified().await;
+            continue;
+        };
         let (account_count, chunk_count) = (
             manifest.header().account_count,
             manifest.count_column_chunks(),
@@ -80,11 +110,8 @@ async fn repair_damage(chain: &Arc<SharedChain<impl Application>>) -> Infallible
     loop {
         chain.files.addresses.wait_for_damage().await;
         shard.wait_for_status(|status| status.has_state).await;
-        while let Some(&number) = (chain
-            .update_state(|state| state.list_damaged_chunks())
-            .await)
-            .first()
-        {
+        let find_damage = |state: &mut ShardState<_>| state.list_damaged_chunks().first().copied();
+        while let Some(number) = chain.update_state(find_damage).await.flatten() {
             if repair_chunk(chain, number).await.is_some() {
                 tracing::info!(shard = shard.id.0, number, "repaired a chunk of addresses");
             } else {
@@ -102,7 +129,7 @@ async fn repair_chunk(chain: &Arc<SharedChain<impl Application>>, number: u32) -
     };
     let fetch = |peer| peers.request_from::<Bytes>(peer, &request, Demand::Stored);
     let store_chunk = async |bytes: Bytes| {
-        (chain.update_state(move |state| state.repair_addresses(number, &bytes).ok())).await
+        (chain.update_state(move |state| state.repair_addresses(number, &bytes).ok())).await?
     };
     let providers = shard.get_holders().block_providers.clone();
     (peers.fetch_and_validate(providers, Demand::Stored, fetch, store_chunk))

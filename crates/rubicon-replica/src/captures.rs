@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_engine::{Executor, StateSnapshot};
+use rubicon_engine::{Executor, ShardState, StateSnapshot};
 use rubicon_types::{MonotonicMs, NodeId, ShardId};
 
 /// A capture is freed once its peer has requested nothing for this long.
@@ -10,10 +10,24 @@ pub(crate) const IDLE_TIMEOUT_MS: u64 = 30_000;
 /// A capture keeps the old value of each account that changes. This bounds the sum over all shards and peers.
 const MAX_RETAINED_BYTES: usize = 192 << 20;
 
+/// A shard's final state, for a later write or download.
 pub(crate) struct Capture<E: Executor> {
     pub snapshot: StateSnapshot<E>,
-    /// The master block that made its block final.
     pub master_height: u64,
+}
+
+impl<E: Executor> Capture<E> {
+    /// Master block `master_height` lists the final block of `state`.
+    pub fn new(state: &ShardState<E>, master_height: u64) -> Self {
+        Self {
+            snapshot: state.capture_snapshot(),
+            master_height,
+        }
+    }
+
+    pub fn get_height(&self) -> u64 {
+        self.snapshot.header().height
+    }
 }
 
 /// One shard's capture for each peer, with the time of the peer's last request. Peers at one height share it.

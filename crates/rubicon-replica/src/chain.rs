@@ -16,11 +16,12 @@ use crate::{
     batch::Batch,
     block_cache::FinalBlock,
     blocks::BlockStore,
+    captures::Capture,
     inbound::Inbound,
     job_queue::{JobClass, Stage},
     prepared_block::PreparedBlock,
     retention_rules::estimate_block_cost,
-    state_files::{Capture, SaveProgress, StateFiles},
+    state_files::{SaveProgress, StateFiles},
 };
 
 /// A shard's state and the unfinalized blocks on top of it.
@@ -28,6 +29,8 @@ pub struct Chain<A: Application> {
     pub(crate) state: ShardState<A::Executor>,
     /// The master block that made the state's final block final.
     pub(crate) final_master_height: u64,
+    /// Whether `final_master_height` is only a lower bound, because a catch-up by records ended early.
+    is_master_height_stale: bool,
     /// The blocks of the state's unfinalized stack, oldest first.
     pending: VecDeque<PreparedBlock<A>>,
     /// The batches that the state's open block has executed.
@@ -41,10 +44,16 @@ impl<A: Application> Chain<A> {
         Self {
             state,
             final_master_height,
+            is_master_height_stale: false,
             pending: VecDeque::new(),
             open_batches: Vec::new(),
             build_time_us: 0,
         }
+    }
+
+    /// Captures the final state, unless its master block is unknown.
+    pub(crate) fn capture_state(&self) -> Option<Capture<A::Executor>> {
+        (!self.is_master_height_stale).then(|| Capture::new(&self.state, self.final_master_height))
     }
 
     /// Undoes the open block, and unfinalized blocks until `depth` remain.
@@ -62,7 +71,7 @@ impl<A: Application> Chain<A> {
 pub(crate) struct SharedChain<A: Application> {
     pub blocks: Arc<BlockStore<A>>,
     pub inbound: Arc<Inbound<A>>,
-    /// `None` until a snapshot is loaded.
+    /// `None` until a snapshot is loaded, and while a large state is being replaced.
     pub lock: Arc<RwLock<Option<Chain<A>>>>,
     /// Set once recovery has finished reading the log.
     pub is_recovered: watch::Sender<bool>,
@@ -86,6 +95,11 @@ impl<A: Application> SharedChain<A> {
         }
     }
 
+    pub async fn wait_until_recovered(&self) {
+        let mut is_recovered = self.is_recovered.subscribe();
+        let _ = is_recovered.wait_for(|is_recovered| *is_recovered).await;
+    }
+
     /// Runs `update` on a compute thread with the chain locked.
     async fn update_chain<R: Send + 'static>(
         self: &Arc<Self>,
@@ -98,19 +112,17 @@ impl<A: Application> SharedChain<A> {
             .await
     }
 
-    /// Like [`Self::update_chain`], for a loaded state.
+    /// Like [`Self::update_chain`], if a state is loaded.
     pub async fn update_state<R: Send + 'static>(
         self: &Arc<Self>,
         update: impl FnOnce(&mut ShardState<A::Executor>) -> R + Send + 'static,
-    ) -> R {
-        (self.update_chain(|_, chain| update(&mut get_loaded(chain).state))).await
+    ) -> Option<R> {
+        (self.update_chain(|_, chain| Some(update(&mut chain.as_mut()?.state)))).await
     }
 
-    /// Captures the final state, which must be loaded.
-    pub async fn capture_state(&self) -> Capture<A::Executor> {
-        let guard = self.lock.read().await;
-        let chain = guard.as_ref().expect("a state has been loaded");
-        Capture::new(&chain.state, chain.final_master_height)
+    /// See [`Chain::capture_state`].
+    pub async fn capture_state(&self) -> Option<Capture<A::Executor>> {
+        self.lock.read().await.as_ref()?.capture_state()
     }
 
     /// Executes `job`. If it finishes the block, appends that to the log and returns its header.
@@ -248,10 +260,14 @@ impl<A: Application> SharedChain<A> {
             let result = records.iter().try_for_each(|record| {
                 (shard.engines.record_engine).apply_record(&mut chain.state, record)?;
                 chain.state.finalize_oldest();
+                chain.is_master_height_stale = true;
                 Ok::<_, BlockError>(())
             });
             match result {
-                Ok(()) => chain.final_master_height = master_height,
+                Ok(()) => {
+                    (chain.final_master_height, chain.is_master_height_stale) =
+                        (master_height, false)
+                }
                 Err(error) => tracing::warn!(shard = shard.id.0, %error, "refused a block record"),
             }
             let tip = shared.publish_final_state(chain);
@@ -259,6 +275,13 @@ impl<A: Application> SharedChain<A> {
             tip
         })
         .await
+    }
+
+    /// Frees the state but for its address index, with which the stored batches are decoded. The
+    /// caller must install another before the next job.
+    pub async fn release_chain(self: &Arc<Self>) {
+        self.update_chain(|_, chain| get_loaded(&mut chain.take()).truncate(0))
+            .await
     }
 
     /// Replaces the whole chain by a verified snapshot.
@@ -279,7 +302,7 @@ impl<A: Application> SharedChain<A> {
         finality: Finality,
     ) -> FinalTip {
         chain.state.finalize_oldest();
-        chain.final_master_height = finality.master_height;
+        (chain.final_master_height, chain.is_master_height_stale) = (finality.master_height, false);
         self.save_progress.lock().log_cost += estimate_block_cost(&prepared.block.header);
         self.blocks.log.store_final_block(prepared, &finality);
         self.blocks

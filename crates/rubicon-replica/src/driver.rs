@@ -357,7 +357,7 @@ impl<A: Application> Driver<A> {
 
         match action {
             Action::LoadState => self.start_job(async |chain| {
-                let tip = recovery::recover_state(&chain).await;
+                let tip = recovery::recover_state(&chain, 0).await;
                 chain.is_recovered.send_replace(true);
                 Event::StateReplaced(tip)
             }),

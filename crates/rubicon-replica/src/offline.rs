@@ -14,10 +14,11 @@ use tokio::sync::OnceCell;
 use crate::{
     batch::BatchCodec,
     blocks::create_finality,
+    captures::Capture,
     prepared_block::PreparedBlock,
     protocol::ProvenSlice,
     shard_log::ShardLog,
-    state_files::{Capture, FinalState, StateFiles},
+    state_files::{FinalState, StateFiles},
 };
 
 /// One shard's records and snapshots in a store.

@@ -61,7 +61,9 @@ impl<A: Application> Collection for Outbox<'_, A> {
         let wait = async { drop(catch_up.wait_for(|is_catching_up| !is_catching_up).await) };
         process.runtime.timeout(MAX_REPAIR_DELAY, wait).await;
         if self.take_download() {
-            write_snapshot(self.0).await?;
+            while write_snapshot(self.0).await?.is_none() {
+                shard.height_advanced.notified().await;
+            }
         }
         Ok(())
     }

@@ -16,11 +16,9 @@ use crate::{
     blocks::BlockStore,
     chain::SharedChain,
     protocol::{MAX_RECORDS_RESPONSE_BYTES, Request},
-    retention_rules::{estimate_block_cost, estimate_snapshot_bytes},
+    retention_rules::{LARGE_STATE_BYTES, estimate_block_cost, estimate_snapshot_bytes},
 };
 
-/// A smaller state takes only a few round trips to download.
-const MIN_STATE_BYTES: u64 = 2 << 20;
 /// All records are in memory until the oldest has arrived.
 const MAX_RECORD_BYTES: u64 = 128 << 20;
 /// Peers keep their change files equally long, so a search asks no more than these.
@@ -40,7 +38,8 @@ pub(crate) async fn sync_by_records(
     let byte_count = shard
         .compute_lag()
         .saturating_mul(estimate_block_cost(&header));
-    if !shard.status.borrow().has_state || state_bytes < MIN_STATE_BYTES || byte_count > max_bytes {
+    if !shard.status.borrow().has_state || state_bytes < LARGE_STATE_BYTES || byte_count > max_bytes
+    {
         return None;
     }
     // It bounds the memory of all shards until their records are applied. The last block may be atypically small.

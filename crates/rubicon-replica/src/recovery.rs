@@ -18,26 +18,33 @@ use crate::{
 /// How long a starting collator waits for the slices that its last block read.
 const REPLAN_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Restores as much as the disk holds. Whatever is missing or damaged comes from peers afterwards.
-pub(crate) async fn recover_state(shared: &Arc<SharedChain<impl Application>>) -> Option<FinalTip> {
+/// Restores as much as the disk holds, unless that is below `min_height`. Whatever is missing or
+/// damaged comes from peers afterwards.
+pub(crate) async fn recover_state(
+    shared: &Arc<SharedChain<impl Application>>,
+    min_height: u64,
+) -> Option<FinalTip> {
     let (shard, files) = (&shared.blocks, &shared.files);
     let (store, runtime) = (&shard.process.store, &shard.process.runtime);
     for height in files.list_snapshots() {
-        let result = match files.load_snapshot(height, runtime).await {
-            Ok(start) => install_state(shared, start, true).await,
-            Err(error) => Err(error.to_string()),
+        let error = match files.load_snapshot(height, runtime).await {
+            Ok(Some(start)) => match install_state(shared, start, true, min_height).await {
+                Ok(tip) => return Some(tip),
+                Err(error) => {
+                    tracing::warn!(shard = shard.id.0, height, %error, "cannot continue a snapshot");
+                    None
+                }
+            },
+            result => result.err(),
         };
-        if result.is_err() && store.watch_failure().borrow().is_some() {
+        if store.watch_failure().borrow().is_some() {
             // The snapshot may be intact, and the process is stopping.
             return std::future::pending().await;
         }
-        match result {
-            Ok(tip) => return Some(tip),
-            Err(error) => {
-                tracing::warn!(shard = shard.id.0, height, %error, "skipped a damaged snapshot");
-                // Rotation keeps the newest snapshots. The store reports its own failure.
-                let _ = store.delete_snapshot(shard.id.0, height).await;
-            }
+        if let Some(error) = error {
+            tracing::warn!(shard = shard.id.0, height, %error, "skipped a damaged snapshot");
+            // Rotation keeps the newest snapshots. The store reports its own failure.
+            let _ = store.delete_snapshot(shard.id.0, height).await;
         }
     }
     let (task_shard, addresses) = (shard.clone(), files.addresses.clone());
@@ -51,7 +58,7 @@ pub(crate) async fn recover_state(shared: &Arc<SharedChain<impl Application>>) -
         }))
     };
     if let Some(result) = runtime.compute(Priority::Critical, load_genesis).await {
-        match async { install_state(shared, result?, false).await }.await {
+        match async { install_state(shared, result?, false, min_height).await }.await {
             Ok(tip) => return Some(tip),
             Err(error) => tracing::warn!(shard = shard.id.0, %error, "skipped the genesis state"),
         }
@@ -65,11 +72,18 @@ async fn install_state<A: Application>(
     shared: &Arc<SharedChain<A>>,
     start: FinalState<A::Executor>,
     has_snapshot: bool,
+    min_height: u64,
 ) -> Result<FinalTip, String> {
     let (shard, snapshot_height) = (&shared.blocks, start.state.final_header().height);
     let runtime = Some(&shard.process.runtime);
     let restore = (shared.files).apply_records(&shard.log, start, u64::MAX, runtime);
     let (end, mut progress) = restore.await.map_err(|error| error.to_string())?;
+    let height = end.state.final_header().height;
+    if height < min_height {
+        return Err(format!(
+            "the stored records end at height {height}; expected {min_height}"
+        ));
+    }
     progress.has_snapshot = has_snapshot;
     let saved_height = progress.saved_height;
     *shared.save_progress.lock() = progress;

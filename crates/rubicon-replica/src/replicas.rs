@@ -186,7 +186,8 @@ impl<A: Application> Replicas<A> {
         set_entry(&self.mailboxes, id, Some(Arc::new(mailbox)));
         shard.spawn_task("replica", driver.run());
         shard.spawn_task("inbound", inbound.run());
-        shard.spawn_task("addresses", keep_addresses(snapshots.chain.clone()));
+        let addresses = keep_addresses(snapshots.chain.clone(), self.snapshots.subscribe());
+        shard.spawn_task("addresses", addresses);
         shard.spawn_task("retention", retention::run(snapshots));
         self.handles.send_modify(|handles| {
             handles.push(handle);

@@ -94,12 +94,7 @@ async fn prepare_pruning(
     segment: u64,
 ) -> Result<(), StoreError> {
     let shard = &snapshots.chain.blocks;
-    let _ = snapshots
-        .chain
-        .is_recovered
-        .subscribe()
-        .wait_for(|is_recovered| *is_recovered)
-        .await;
+    snapshots.chain.wait_until_recovered().await;
     shard.log.start_pruning(segment);
     let has_state = shard.status.borrow().has_state;
     let saved_height = snapshots.chain.save_progress.lock().saved_height;

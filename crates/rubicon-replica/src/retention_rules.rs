@@ -8,6 +8,8 @@ use rubicon_types::Header;
 const MAX_LOG_COST: u64 = 4 << 20;
 /// The cost of finding one block in the log.
 pub(crate) const BLOCK_READ_COST: u64 = 2 << 10;
+/// A smaller state takes only a few round trips to download, and little memory.
+pub(crate) const LARGE_STATE_BYTES: u64 = 2 << 20;
 const MESSAGE_COST: u64 = 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 25;
 /// The most that snapshots write for each byte of change files. A byte of changes takes about six times

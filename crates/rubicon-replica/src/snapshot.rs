@@ -35,10 +35,10 @@ impl<A: Application> Snapshots<A> {
     }
 }
 
-/// Saves the final state as a snapshot, and returns its height.
+/// Saves the final state as a snapshot, and returns its height, unless it cannot be captured now.
 pub(crate) async fn write_snapshot(
     snapshots: &Snapshots<impl Application>,
-) -> Result<u64, StoreError> {
+) -> Result<Option<u64>, StoreError> {
     let _guard = snapshots.snapshot_lock.lock().await;
     save_as_snapshot(&snapshots.chain).await
 }
@@ -52,43 +52,53 @@ pub(crate) async fn add_snapshot(
     write_snapshot_file(&snapshots.chain).await.map(drop)
 }
 
-async fn save_as_snapshot(chain: &SharedChain<impl Application>) -> Result<u64, StoreError> {
+async fn save_as_snapshot(
+    chain: &SharedChain<impl Application>,
+) -> Result<Option<u64>, StoreError> {
     chain.save_progress.lock().log_cost = 0;
     let height = write_snapshot_file(chain).await?;
-    chain.save_progress.lock().record_saved_height(height);
-    Ok(height)
+    Ok(height.inspect(|height| chain.save_progress.lock().record_saved_height(*height)))
 }
 
-async fn write_snapshot_file(chain: &SharedChain<impl Application>) -> Result<u64, StoreError> {
+async fn write_snapshot_file(
+    chain: &SharedChain<impl Application>,
+) -> Result<Option<u64>, StoreError> {
     chain.save_progress.lock().change_file_cost = 0;
-    let capture = chain.capture_state().await;
+    let Some(capture) = chain.capture_state().await else {
+        return Ok(None);
+    };
     let height = capture.get_height();
     // The snapshot's block must be durable first: its outgoing slices are not in the snapshot.
     chain.blocks.process.store.sync().await?;
     chain.files.write_snapshot(capture).await?;
     chain.save_progress.lock().has_snapshot = true;
-    Ok(height)
+    Ok(Some(height))
 }
 
-/// Saves the final state, and returns its height. That takes a snapshot if it is smaller than the
-/// unsaved account changes, or if the log lacks one of them.
+/// Saves the final state, and returns the saved height. That takes a snapshot if it is smaller than the
+/// unsaved account changes, or if the log lacks one of them. If it cannot be captured, that height may be lower.
 pub(crate) async fn save_state(snapshots: &Snapshots<impl Application>) -> Result<u64, StoreError> {
     let (chain, shard) = (&snapshots.chain, &snapshots.chain.blocks);
     let account_count = shard.read_master_entry(|entry| entry.header.account_count);
     let log_cost = chain.save_progress.lock().log_cost as usize;
     let changes_cost = compute_change_file_cost(log_cost, shard.process.store.budget_bytes());
-    if estimate_snapshot_bytes(account_count) <= changes_cost {
-        return write_snapshot(snapshots).await;
+    if estimate_snapshot_bytes(account_count) <= changes_cost
+        && let Some(height) = write_snapshot(snapshots).await?
+    {
+        return Ok(height);
     }
     if let Some(height) = write_changes(snapshots).await? {
         return Ok(height);
     }
     // A snapshot that is being written may cover the missing record.
     let _guard = snapshots.snapshot_lock.lock().await;
-    match write_changes(snapshots).await? {
-        Some(height) => Ok(height),
-        None => save_as_snapshot(chain).await,
-    }
+    let height = match write_changes(snapshots).await? {
+        None => save_as_snapshot(chain).await?,
+        height => height,
+    };
+    Ok(height
+        .or(chain.save_progress.lock().saved_height)
+        .unwrap_or(0))
 }
 
 /// Continues the saved state up to the final height, and returns that, unless a record is missing.

@@ -102,12 +102,7 @@ async fn capture_state<A: Application>(
     let chain = guard.as_ref()?;
     let mut existing = captures.values().map(|(capture, _)| capture);
     let current = existing.find(|capture| capture.snapshot.header() == chain.state.final_header());
-    let capture = current.cloned().unwrap_or_else(|| {
-        Arc::new(Capture {
-            snapshot: chain.state.capture_snapshot(),
-            master_height: chain.final_master_height,
-        })
-    });
+    let capture = (current.cloned()).or_else(|| chain.capture_state().map(Arc::new))?;
     let now_ms = shared.blocks.process.runtime.monotonic_ms();
     captures.insert(peer, (capture.clone(), now_ms));
     Some(capture)

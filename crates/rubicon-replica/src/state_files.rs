@@ -24,6 +24,7 @@ use rubicon_store::{AddressFile, ChangeFileId, StateFileReader, Store, StoreErro
 use rubicon_types::{Address, ShardId, decode, encode};
 
 use crate::{
+    captures::Capture,
     retention_rules::{BLOCK_READ_COST, compute_change_file_cost},
     shard_log::ShardLog,
 };
@@ -105,12 +106,13 @@ impl StateFiles {
     }
 
     /// Loads the snapshot at `height` for a running replica, which checks each address when it uses it.
-    /// The caller checks that the header is final.
+    /// The caller checks that the header is final. Returns `None` if the snapshot is intact, but the
+    /// address file is too short for it.
     pub async fn load_snapshot<E: Executor>(
         &self,
         height: u64,
         runtime: &Runtime,
-    ) -> Result<FinalState<E>, BlockError> {
+    ) -> Result<Option<FinalState<E>>, BlockError> {
         let reader =
             (self.store.open_snapshot(self.shard.0, height).await).map_err(describe_failure)?;
         let addresses = self.addresses.clone();
@@ -121,15 +123,14 @@ impl StateFiles {
                 import.manifest().header().account_count,
             );
             if stored_count < count {
-                return Err(describe_failure(format!(
-                    "{addresses:?} has {stored_count} of {count} addresses"
-                )));
+                tracing::warn!(file_name = ?addresses, stored_count, count, height, "address file is too short");
+                return Ok(None);
             }
             import.assume_stored_addresses();
-            Ok(FinalState {
+            Ok(Some(FinalState {
                 state: import.finish()?,
                 master_height,
-            })
+            }))
         };
         run_restore_job(Some(runtime), load).await
     }
@@ -169,7 +170,7 @@ impl StateFiles {
     }
 
     /// Writes `capture`, whose addresses the address file has. Then deletes the files that only the
-    /// third newest snapshot needs.
+    /// third newest snapshot needs, and any later snapshot, which a restart could not use.
     pub async fn write_snapshot(&self, capture: Capture<impl Executor>) -> Result<(), StoreError> {
         let (store, shard) = (&self.store, self.shard.0);
         let (height, addresses) = (capture.get_height(), self.addresses.clone());
@@ -179,8 +180,9 @@ impl StateFiles {
             capture.snapshot.write_columns(output, &SNAPSHOT_COLUMNS)
         };
         store.write_snapshot(shard, height, write).await?;
-        let heights = self.list_snapshots();
-        for &old_height in heights.iter().skip(KEPT_SNAPSHOTS) {
+        let (heights, unusable_heights): (Vec<_>, Vec<_>) =
+            (self.list_snapshots().into_iter()).partition(|other| *other <= height);
+        for &old_height in heights.iter().skip(KEPT_SNAPSHOTS).chain(&unusable_heights) {
             store.delete_snapshot(shard, old_height).await?;
         }
         let oldest_height = heights.get(KEPT_SNAPSHOTS - 1).copied().unwrap_or(0);
@@ -323,26 +325,6 @@ async fn read_logged_records(log: &ShardLog, heights: RangeInclusive<u64>) -> Ve
         }
     }
     records
-}
-
-/// A shard's final state, for a later write.
-pub(crate) struct Capture<E: Executor> {
-    pub snapshot: rubicon_engine::StateSnapshot<E>,
-    pub master_height: u64,
-}
-
-impl<E: Executor> Capture<E> {
-    /// Master block `master_height` lists the final block of `state`.
-    pub fn new(state: &ShardState<E>, master_height: u64) -> Self {
-        Self {
-            snapshot: state.capture_snapshot(),
-            master_height,
-        }
-    }
-
-    pub fn get_height(&self) -> u64 {
-        self.snapshot.header().height
-    }
 }
 
 /// Reads each record from a change file, or else from the log.

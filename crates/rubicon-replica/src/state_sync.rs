@@ -27,7 +27,9 @@ use crate::{
     peers::RETRY_DELAY,
     protocol::{BlockResponse, Request},
     record_sync::sync_by_records,
-    snapshot::Snapshots,
+    recovery::recover_state,
+    retention_rules::{LARGE_STATE_BYTES, estimate_snapshot_bytes},
+    snapshot::{Snapshots, save_state},
 };
 
 /// An older snapshot is downloaded only if no peer has a newer one: its successors may soon be pruned.
@@ -105,7 +107,7 @@ pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> 
     let tip = match sync_by_records(&snapshots.chain).await {
         Some(tip) if tip.height > first_height => tip,
         // Even an attempt without progress has undone the unfinalized blocks.
-        tip => install_snapshot(&snapshots.chain).await.or(tip)?,
+        tip => install_snapshot(snapshots).await.or(tip)?,
     };
     shard.status.send_modify(|status| {
         (status.lacks_history, status.has_outgoing_slices) = (shard.process.keeps_history, false);
@@ -114,10 +116,36 @@ pub(crate) async fn sync_from_peers(snapshots: &Snapshots<impl Application>) -> 
     Some(tip)
 }
 
-async fn install_snapshot(shared: &Arc<SharedChain<impl Application>>) -> Option<FinalTip> {
-    let (peer, chain) = download_chain(shared).await?;
+/// A large state is freed before its replacement arrives, and read from the disk again if that fails.
+async fn install_snapshot(snapshots: &Snapshots<impl Application>) -> Option<FinalTip> {
+    let (shared, shard) = (&snapshots.chain, &snapshots.chain.blocks);
+    let (source, status) = (Replicas(shard), shard.status.borrow().clone());
+    let account_count = shard.read_master_entry(|entry| entry.header.account_count);
+    let releases_state = status.has_state
+        && !status.is_synced
+        && estimate_snapshot_bytes(account_count) >= LARGE_STATE_BYTES
+        && save_state(snapshots).await.ok()? == status.final_height;
+    let download = SnapshotDownload::open(&source, account_count).await?;
+    if releases_state {
+        tracing::info!(shard = shard.id.0, "released the state for a download");
+        shared.release_chain().await;
+    }
+    let mut result = download_chain(shared, download).await;
+    if result.is_none() && releases_state {
+        if let Some(tip) = recover_state(shared, status.final_height).await {
+            return Some(tip);
+        }
+        // The disk is damaged, and the state machine cannot go back to having no state.
+        while result.is_none() {
+            shard.process.runtime.sleep(REQUEST_TIMEOUT).await;
+            if let Some(download) = SnapshotDownload::open(&source, account_count).await {
+                result = download_chain(shared, download).await;
+            }
+        }
+    }
+    let (peer, chain) = result?;
     tracing::info!(
-        shard = shared.blocks.id.0,
+        shard = shard.id.0,
         height = chain.state.final_header().height,
         peer = peer.0,
         "installed a snapshot"
@@ -126,11 +154,11 @@ async fn install_snapshot(shared: &Arc<SharedChain<impl Application>>) -> Option
 }
 
 /// Returns a verified state, with the provider of its manifest.
-async fn download_chain<A: Application>(chain: &SharedChain<A>) -> Option<(NodeId, Chain<A>)> {
-    let shard = &*chain.blocks;
-    let (source, runtime) = (Replicas(shard), &shard.process.runtime);
-    let account_count = shard.read_master_entry(|entry| entry.header.account_count);
-    let mut download = SnapshotDownload::open(&source, account_count).await?;
+async fn download_chain<A: Application>(
+    chain: &SharedChain<A>,
+    mut download: SnapshotDownload<'_, Replicas<'_, A>>,
+) -> Option<(NodeId, Chain<A>)> {
+    let (shard, runtime) = (&*chain.blocks, &chain.blocks.process.runtime);
     let import = SharedImport::<A::Executor>::default();
     for _ in 0..MAX_MANIFEST_COUNT {
         let (shared, manifest) = (import.clone(), download.manifest.clone());

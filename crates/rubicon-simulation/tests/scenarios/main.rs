@@ -23,6 +23,7 @@ mod hot_accounts;
 mod indexed_batches;
 mod keys;
 mod known_issues;
+mod large_states;
 mod lateness;
 mod leaders;
 mod mock_collator;

@@ -188,6 +188,39 @@ fn damaged_change_files_or_a_lost_address_file_cost_a_download() {
 }
 
 #[test]
+fn short_address_file_keeps_the_snapshots_until_it_is_restored() {
+    run_with_change_files(1, async |cluster| {
+        let (id, disk) = (
+            get_verifier(cluster),
+            cluster.get_disk(get_verifier(cluster)),
+        );
+        cluster.kill_node(id);
+        cluster.remove_opening_states(id);
+        let (addresses, snapshots) = (
+            read_file(&disk, ADDRESS_FILE),
+            list_files(&disk, "snapshot.v5.000"),
+        );
+        disk.remove_file(ADDRESS_FILE).unwrap();
+        cluster.set_filter(move |delivery| (delivery.recipient != id).then_some(delivery.payload));
+        cluster.start_node(id);
+        let has_no_state = || cluster.get_event_count("no usable snapshot; syncing from peers") > 0;
+        (cluster.wait_until("the recovery fails", 5_000, has_no_state)).await;
+        cluster.kill_node(id);
+        assert_eq!(list_files(&disk, "snapshot.v5.000"), snapshots);
+
+        (disk
+            .create_file(ADDRESS_FILE)
+            .unwrap()
+            .write_at(0, &addresses))
+        .unwrap();
+        cluster.clear_filter();
+        cluster.start_node(id);
+        wait_until_all_ready(cluster).await;
+        assert_eq!(cluster.get_event_count(INSTALLATION), 0);
+    });
+}
+
+#[test]
 fn older_snapshot_and_the_change_files_replace_a_damaged_snapshot() {
     run_with_change_files(1, async |cluster| {
         let (id, disk) = (
