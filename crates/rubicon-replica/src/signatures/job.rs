@@ -17,6 +17,22 @@ pub(super) const ISOLATION_MS: u64 = 600_000;
 #[derive(Default)]
 pub(super) struct IsolatedOwners(Mutex<BTreeMap<u16, MonotonicMs>>);
 
+impl IsolatedOwners {
+    fn contains_owner(&self, owner: u16, now_ms: MonotonicMs) -> bool {
+        (self.0.lock().get(&owner)).is_some_and(|end_ms| now_ms < *end_ms)
+    }
+
+    fn insert_owner(&self, owner: u16, now_ms: MonotonicMs) {
+        let previous_end_ms = self.0.lock().insert(owner, now_ms + ISOLATION_MS);
+        if previous_end_ms.is_none_or(|end_ms| end_ms <= now_ms) {
+            tracing::warn!(
+                collator = owner,
+                "verifying an owner's batches apart after an invalid signature"
+            );
+        }
+    }
+}
+
 fn get_hinted_externals<A: Application>(batch: &Batch<A>) -> HintedExternals<'_, A> {
     (&batch.externals, &batch.delivery.hints)
 }
@@ -28,11 +44,8 @@ pub(super) fn verify_batches<A: Application>(
     isolated_owners: &IsolatedOwners,
     now_ms: MonotonicMs,
 ) -> usize {
-    let (isolated, shared): (Vec<_>, Vec<_>) = {
-        let ends_ms = isolated_owners.0.lock();
-        let is_isolated = |owner| ends_ms.get(owner).is_some_and(|end_ms| now_ms < *end_ms);
-        batches.iter().partition(|(owner, _)| is_isolated(owner))
-    };
+    let (isolated, shared): (Vec<_>, Vec<_>) =
+        (batches.iter()).partition(|(owner, _)| isolated_owners.contains_owner(*owner, now_ms));
     let set_verdict = |batch: &Batch<A>, is_valid| {
         (batch.has_valid_signatures.set(is_valid)).expect("this job has claimed the batch")
     };
@@ -54,25 +67,19 @@ pub(super) fn verify_batches<A: Application>(
         if is_valid || A::verify_hinted_signatures(&[get_hinted_externals(batch)]) {
             set_verdict(batch, true);
         } else {
-            let end_ms = now_ms + ISOLATION_MS;
-            let previous_end_ms = isolated_owners.0.lock().insert(*owner, end_ms);
-            if previous_end_ms.is_none_or(|end_ms| end_ms <= now_ms) {
-                tracing::warn!(
-                    collator = owner,
-                    "verifying an owner's batches apart after an invalid signature"
-                );
-            }
-            failed.push(batch);
+            failed.push((*owner, batch));
         }
     }
-    // The owner's check has the last word, so that a defect of the faster one cannot reject a valid
-    // block. It is slow, so no other batch waits for it.
-    for batch in failed {
-        repeated_count += batch.externals.len();
-        set_verdict(
-            batch,
-            A::verify_signatures_at_admission(batch.externals.iter()),
-        );
+    // The owner's check has the last word, so that a defect of the faster one cannot reject an honest
+    // owner's block. It is five times as slow, so no other batch waits for it, and a forger gets only one.
+    for (owner, batch) in failed {
+        let was_isolated = isolated_owners.contains_owner(owner, now_ms);
+        repeated_count += usize::from(!was_isolated) * batch.externals.len();
+        let is_valid = !was_isolated && A::verify_signatures_at_admission(batch.externals.iter());
+        if !is_valid {
+            isolated_owners.insert_owner(owner, now_ms);
+        }
+        set_verdict(batch, is_valid);
     }
     repeated_count
 }

@@ -194,7 +194,7 @@ fn forging_owner_makes_the_others_be_checked_twice_only_once_per_isolation() {
     };
     assert!(run_flush(0) > MAX_JOB_LENGTH);
     for flush_index in 1..8 {
-        assert_eq!(run_flush(flush_index * TICK_MS / 4), BATCH_LENGTH);
+        assert_eq!(run_flush(flush_index * TICK_MS / 4), 0);
     }
     assert!(run_flush(2 * TICK_MS + ISOLATION_MS) > MAX_JOB_LENGTH);
 }
