@@ -147,6 +147,8 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Signature windows](signature-windows.md) | Wide windows, 64-bit weights, hints, and cold keys |
 | [Field products by FMA](float-multiplication.md) | The AVX2 kernel's multiplication |
 | [The order of a verifier's jobs](job-order.md) | Why validators saturated while idle |
+| [Hard traffic on real processes](hard-traffic.md) | Goodput under floods, new accounts, forgeries and cards |
+| [Express checks for bystanders](express-checks.md) | How a short queue passes a backlog |
 | [Recipients by index](recipient-indexes.md) | Fewer bytes to a verifier of all shards |
 | [The owner's check with AVX2](owner-check.md) | Cached keys in the library's batch equation |
 | [Sorted buckets](sorted-buckets.md) | One bucket per lane, and what bounds the kernel |

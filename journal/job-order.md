@@ -50,7 +50,7 @@ The regrowth overshot, because it counted a credit's work without its payment's.
 | **95%** | 95 | 79, 80, 86 |
 | 100% | 95 | 92, 92, 92 |
 
-At 100% nothing keeps the flood from filling its connections' queues, in which [other payments wait](known-16-open.md).
+At 100% nothing keeps the flood from filling its connections' queues, in which [other payments wait](known-16-first-tick.md).
 
 ## Two faults that the new schedule exposed
 

@@ -16,6 +16,8 @@ from pathlib import Path
 
 UNIFORM = '{ dist = "uniform" }'
 ONE_ACCOUNT = '{ dist = "hot", n = 1, set = "exchange", shard = 3 }'
+FLOODED_SHARD = '{ dist = "one_shard", shard = 3 }'
+OTHER_SHARD = '{ dist = "one_shard", shard = 5 }'
 BYSTANDER_RATE = 500
 PHASE_DURATIONS_S = {"lead_in": 1.2, "onset": 6, "saturated": 9.6}
 
@@ -25,6 +27,7 @@ class Case:
     rate: int = 250_000
     sender: str = UNIFORM
     receiver: str = UNIFORM
+    bystander_receiver: str = UNIFORM
     recipient_count: int = 1
     class_fields: str = ""
     # Signed payments per submission: a purchase has an authorization and a capture.
@@ -37,7 +40,7 @@ class Case:
 CASES = {
     "ordinary": Case(),
     "new-recipients": Case(receiver='{ dist = "fresh" }'),
-    "one-shard": Case(receiver='{ dist = "one_shard", shard = 3 }'),
+    "one-shard": Case(receiver=FLOODED_SHARD, bystander_receiver=OTHER_SHARD),
     "bad-signatures": Case(class_fields="bad_signatures = 0.02"),
     "cards": Case(rate=100_000, class_fields="capture_delay_s = 2", step_count=2),
     "one-sender": Case(rate=1_000, sender=ONE_ACCOUNT, recipient_count=255),
@@ -52,7 +55,7 @@ def format_workload(name, case):
     text = f'name = "{name}"\nseed = 3\nshards = 8\naccounts = 1_000_000\nvalidators = 4\n'
     for class_name, connection in [("other_connection", 1), ("same_connection", 0)]:
         text += (
-            f'[[class]]\nname = "{class_name}"\nconnection = {connection}\nreceiver = {UNIFORM}\n'
+            f'[[class]]\nname = "{class_name}"\nconnection = {connection}\nreceiver = {case.bystander_receiver}\n'
             f'sender = {{ dist = "hot", n = 400, set = "{class_name}" }}\n'
         )
     text += (

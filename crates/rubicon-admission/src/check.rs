@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use futures::future::BoxFuture;
 use rubicon_engine::{Application, Debit, Executor, ExternalOf, SenderStatus, ShardState};
 use rubicon_replica::ShardHandle;
 use rubicon_runtime::Priority;
@@ -13,6 +14,7 @@ use rubicon_types::Address;
 
 use crate::{
     context::AdmissionContext,
+    follower::spawn_with_result,
     outcome_window::BlockSummary,
     refusal::{FEE_TOO_HIGH, Refusal, UNFUNDED},
 };
@@ -73,16 +75,28 @@ pub(crate) async fn read_final_state<A: Application>(
     })
 }
 
+/// The account on which the external of `check` runs, whatever its counter.
+pub(crate) fn get_sender<A: Application>(check: &Check<ExternalOf<A>>) -> Address {
+    A::Executor::get_sender(&check.candidate.external)
+}
+
+/// Starts `checks`, whose signatures are verified at `priority`.
+pub(crate) fn spawn_batch<A: Application>(
+    context: &Arc<AdmissionContext<A>>,
+    checks: Vec<Check<ExternalOf<A>>>,
+    priority: Priority,
+) -> BoxFuture<'static, CheckedBatch<ExternalOf<A>>> {
+    let batch = check_batch(context.clone(), checks, priority);
+    spawn_with_result(&context.runtime, "admission_check", batch)
+}
+
 /// A sender that cannot pay the fee is refused here, which spares the signature check.
-pub(crate) async fn check_batch<A: Application>(
+async fn check_batch<A: Application>(
     context: Arc<AdmissionContext<A>>,
     mut checks: Vec<Check<ExternalOf<A>>>,
+    priority: Priority,
 ) -> CheckedBatch<ExternalOf<A>> {
-    let senders = Vec::from_iter(
-        checks
-            .iter()
-            .map(|check| A::Executor::get_sender(&check.candidate.external)),
-    );
+    let senders = Vec::from_iter(checks.iter().map(get_sender::<A>));
     let engine = context.shard.get_latest_engine();
     let read_senders = |state: &ShardState<A::Executor>| {
         let chain_time_ms = state.final_header().chain_time_ms;
@@ -131,9 +145,7 @@ pub(crate) async fn check_batch<A: Application>(
         };
         // This job is not metered: slow checks limit the externals by themselves, and a lower
         // grant would limit the inbound messages too (`journal/hot-shard.md`).
-        checks = (context.runtime)
-            .compute_work(Priority::Background, job, drop)
-            .await;
+        checks = (context.runtime).compute_work(priority, job, drop).await;
     }
     CheckedBatch {
         state_block,

@@ -84,15 +84,15 @@ impl<A: Application> AdmissionFilter<A> {
     pub fn filter_candidates(
         &mut self,
         now: Now,
-        mempool: &Mempool<ExternalOf<A>>,
+        mempool: &mut Mempool<ExternalOf<A>>,
         candidates: Vec<Candidate<ExternalOf<A>>>,
     ) -> Vec<Check<ExternalOf<A>>> {
         let mut throttles = BTreeMap::new();
         let filter_candidate = |mut candidate: Candidate<ExternalOf<A>>| {
-            // A copy of an accepted external adds no load, and waits for that external's result.
-            let is_copy = || mempool.contains_external(&candidate.summary.id);
             let verdict = (self.check_candidate(now, &candidate))
                 .and_then(|()| self.check_flood(now, mempool, &candidate));
+            // A copy of an accepted external adds no load, and waits for that external's result.
+            let is_copy = || mempool.contains_external(&candidate.summary.id);
             let verdict = match (verdict, &self.congestion) {
                 (Ok(()), None) => Ok(()),
                 _ if is_copy() => Ok(()),
@@ -117,7 +117,7 @@ impl<A: Application> AdmissionFilter<A> {
     fn check_flood(
         &mut self,
         now: Now,
-        mempool: &Mempool<ExternalOf<A>>,
+        mempool: &mut Mempool<ExternalOf<A>>,
         candidate: &Candidate<ExternalOf<A>>,
     ) -> Result<(), Refusal> {
         let shard_count = self.context.config.shard_count();
@@ -125,6 +125,9 @@ impl<A: Application> AdmissionFilter<A> {
             A::list_destinations(&candidate.external).map(|address| address.shard(shard_count));
         let is_flood =
             (self.floods).record_external(now.monotonic_ms, candidate.connection, shards);
+        if is_flood {
+            mempool.window.limit_growth();
+        }
         match is_flood && mempool.has_missed_flush(candidate) {
             true => Err(Refusal::new(Reason::DestinationCongested, 2 * TICK_MS)),
             false => Ok(()),

@@ -37,6 +37,7 @@ mod outcome_window;
 mod pipeline;
 mod refusal;
 mod resend_rules;
+mod running_checks;
 mod service;
 mod session;
 mod shard_floods;

@@ -2,10 +2,10 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use futures::{StreamExt, future::BoxFuture, stream::FuturesOrdered};
 use rubicon_api::proto::Reason;
 use rubicon_engine::{Application, Executor, ExternalOf, ExternalSummary, OutcomeClass};
 use rubicon_replica::SharedMempool;
+use rubicon_runtime::Priority;
 use rubicon_shard::{
     mempool::{Candidate, Funding, Mempool, Rejection},
     window::Size,
@@ -13,15 +13,15 @@ use rubicon_shard::{
 use rubicon_types::TICK_MS;
 
 use crate::{
-    check::{Check, CheckedBatch, check_batch, read_final_state},
+    check::{Check, CheckedBatch, get_sender, read_final_state, spawn_batch},
     context::AdmissionContext,
     dispatcher::ResultDispatcher,
     filter::AdmissionFilter,
-    follower::spawn_with_result,
     key_changes::PendingKeyChanges,
     outcome_window::{Execution, OutcomeWindow, Resolution},
     refusal::{BAD_SIGNATURE, OVERLOADED, Refusal},
     resend_rules::ResendRules,
+    running_checks::RunningChecks,
 };
 
 /// The submissions that wait for the outcome window to decide them.
@@ -37,8 +37,7 @@ pub(crate) struct AdmissionPipeline<A: Application> {
     pub filter: AdmissionFilter<A>,
     key_changes: PendingKeyChanges,
     resend_rules: ResendRules,
-    /// Results arrive in the order of dispatch, which keeps each session's order.
-    batches: FuturesOrdered<BoxFuture<'static, CheckedBatch<ExternalOf<A>>>>,
+    running: RunningChecks<CheckedBatch<ExternalOf<A>>>,
     /// Submissions to resolve again against newer state. None of them can be accepted.
     rechecks: VecDeque<Check<ExternalOf<A>>>,
 }
@@ -58,7 +57,7 @@ impl<A: Application> AdmissionPipeline<A> {
             context,
             mempool,
             key_changes: PendingKeyChanges::default(),
-            batches: FuturesOrdered::new(),
+            running: RunningChecks::new(),
             rechecks: VecDeque::new(),
         }
     }
@@ -70,12 +69,20 @@ impl<A: Application> AdmissionPipeline<A> {
         let (mut mempool, now) = shared.lock();
         let max_batch_count = self.context.runtime.thread_count() + 1;
         let (mut batch, mut refused_count) = (Vec::new(), 0);
-        while let Some(candidates) = mempool.poll_check(now, self.batches.len() < max_batch_count) {
-            let candidate_count = candidates.len();
-            let mut checks = self.filter.filter_candidates(now, &mempool, candidates);
+        while let Some(candidates) =
+            mempool.poll_check(now, self.running.batch_count() < max_batch_count)
+        {
+            let (candidate_count, is_express) = (candidates.len(), candidates[0].is_express);
+            let mut checks = self.filter.filter_candidates(now, &mut mempool, candidates);
             for check in checks.iter_mut().filter(|check| check.refusal.is_some()) {
                 mempool.free_space(&mut check.candidate);
                 refused_count += 1;
+            }
+            if is_express {
+                // The conflicts of an express batch are only known for running checks.
+                self.spawn_checks(std::mem::take(&mut batch));
+                (batch, refused_count) = (self.spawn_express_checks(checks), 0);
+                continue;
             }
             match batch.is_empty() {
                 true => batch = checks,
@@ -89,9 +96,7 @@ impl<A: Application> AdmissionPipeline<A> {
                 refused_count = 0;
             }
         }
-        if !batch.is_empty() {
-            self.spawn_checks(batch);
-        }
+        self.spawn_checks(batch);
         if mempool.has_full_batch() {
             shared.request_flush();
         }
@@ -104,7 +109,7 @@ impl<A: Application> AdmissionPipeline<A> {
     }
 
     pub fn dispatch_rechecks(&mut self) {
-        while self.batches.len() <= 2 * self.context.runtime.thread_count()
+        while self.running.batch_count() <= 2 * self.context.runtime.thread_count()
             && !self.rechecks.is_empty()
         {
             let checks = (self.rechecks)
@@ -115,17 +120,28 @@ impl<A: Application> AdmissionPipeline<A> {
     }
 
     fn spawn_checks(&mut self, checks: Vec<Check<ExternalOf<A>>>) {
-        let batch = check_batch(self.context.clone(), checks);
-        (self.batches).push_back(spawn_with_result(
-            &self.context.runtime,
-            "admission_check",
-            batch,
-        ));
+        if checks.is_empty() {
+            return;
+        }
+        let senders = Vec::from_iter(checks.iter().map(get_sender::<A>));
+        let batch = spawn_batch(&self.context, checks, Priority::Background);
+        self.running.push_batch(&senders, batch);
     }
 
-    /// Returns the oldest outstanding batch, or `None` at once if there is none.
+    /// Returns the `checks` that must stay behind the running ones.
+    fn spawn_express_checks(
+        &mut self,
+        mut checks: Vec<Check<ExternalOf<A>>>,
+    ) -> Vec<Check<ExternalOf<A>>> {
+        let conflicts = (self.running).extract_conflicts(&mut checks, get_sender::<A>);
+        let batch = spawn_batch(&self.context, checks, Priority::Critical);
+        self.running.push_express_batch(batch);
+        conflicts
+    }
+
+    /// Returns the next checked batch, or `None` at once if none is outstanding.
     pub async fn receive_checked(&mut self) -> Option<CheckedBatch<ExternalOf<A>>> {
-        self.batches.next().await
+        self.running.receive_result().await
     }
 
     /// Answers or accepts the externals of `batch`.

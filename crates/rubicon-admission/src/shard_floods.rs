@@ -2,7 +2,7 @@
 //!
 //! A connection's externals leave its queue in order, and back-pressure needs three ticks to refuse a
 //! flood. So once externals miss their flush, those to the flooded shard are refused, and the others
-//! catch up. A connection that sends nothing else keeps waiting (`journal/known-16-open.md`).
+//! catch up. A connection that sends nothing else keeps waiting (`journal/known-16-first-tick.md`).
 
 use std::collections::BTreeMap;
 

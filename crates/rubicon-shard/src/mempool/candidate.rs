@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use derive_where::derive_where;
 use rubicon_engine::ExternalSummary;
-use rubicon_types::MonotonicMs;
+use rubicon_types::{Address, MonotonicMs};
 
 use crate::window::Size;
 
@@ -100,6 +100,9 @@ pub struct Candidate<X> {
     pub batching: Batching,
     /// Whether it has waited long enough for a gap, and no later one of its batch can fill it.
     pub is_gap_wait_over: bool,
+    /// Whether it has left a short queue beside a backlog, in a small batch of such candidates. It then
+    /// overtakes other senders' running checks and ready externals (`journal/express-checks.md`).
+    pub is_express: bool,
 }
 
 impl<X> Candidate<X> {
@@ -124,6 +127,7 @@ impl<X> Candidate<X> {
             arrival_index: 0,
             batching: Batching::Shared,
             is_gap_wait_over: false,
+            is_express: false,
         }
     }
 
@@ -131,6 +135,21 @@ impl<X> Candidate<X> {
     pub(super) fn get_slot_work(&self) -> u64 {
         self.size.declared_work.saturating_sub(self.parallel_work)
     }
+}
+
+/// An accepted external that no longer waits for anything but a block.
+pub(super) struct Released<X> {
+    pub external: X,
+    pub size: Size,
+    /// See [`get_sender_key`].
+    pub sender_key: u64,
+    pub is_express: bool,
+}
+
+/// A short name of `sender`, which tells whether an express external may overtake another one. A collision
+/// only prevents that. The first bytes of an address select its shard.
+pub fn get_sender_key(sender: &Address) -> u64 {
+    u64::from_le_bytes(sender.0.as_chunks().0[1])
 }
 
 /// Consecutive externals of one session.
@@ -150,7 +169,7 @@ pub(super) fn create_candidate(
     session: u64,
     index: u64,
 ) -> Candidate<u64> {
-    use rubicon_types::{Address, Hash, encode};
+    use rubicon_types::{Hash, encode};
     let summary = ExternalSummary {
         id: Hash::of(&encode(&(sender, sequence))),
         sender: Address(Hash::of(&encode(&sender)).0),

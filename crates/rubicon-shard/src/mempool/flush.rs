@@ -64,6 +64,8 @@ impl FlushSchedule {
             return Some(Step::Tick);
         }
         (now_ms >= step_ms).then(|| {
+            // Under a backlog, some check is always outstanding.
+            self.record_checks_finished(now_ms);
             self.step_count += 1;
             self.last_step_ms = self.is_last_step().then_some(step_ms);
             Step::Flush

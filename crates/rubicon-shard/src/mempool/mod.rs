@@ -22,7 +22,9 @@ mod shared_funds;
 #[cfg(test)]
 mod tests;
 
-pub use candidate::{Batching, Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId};
+pub use candidate::{
+    Batching, Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId, get_sender_key,
+};
 pub use funds::{Coverage, Funding};
 pub use pool::Mempool;
 pub use queue::FullFlag;

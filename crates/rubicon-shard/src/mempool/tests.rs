@@ -275,3 +275,71 @@ fn full_batch_waits_briefly_for_a_large_one() {
     let counts = [60, 60].map(|now_ms| count_checked(&mut owner, now_ms));
     assert_eq!(counts, [2048, 0]);
 }
+
+#[test]
+fn short_queue_beside_a_backlog_is_checked_apart_at_each_step() {
+    let mut owner = Owner {
+        mempool: Mempool::new(read_clocks(0), &Limits::default(), ShardId(0), 1, 1),
+        now_ms: 10,
+    };
+    // No check ends. Returns `is_express`, the count of ordinary externals, and that of all.
+    let poll_batch = |owner: &mut Owner, has_free_thread| {
+        let batch = (owner.mempool).poll_check(read_clocks(owner.now_ms), has_free_thread)?;
+        let sequences = batch.iter().map(|candidate| candidate.external);
+        let ordinary_count = sequences
+            .filter(|&sequence| sequence >= ORDINARY_SEQUENCE)
+            .count();
+        Some((batch[0].is_express, ordinary_count, batch.len()))
+    };
+    owner.submit_externals(1, 0..20_000);
+    assert_eq!(poll_batch(&mut owner, true), Some((false, 0, 2048)));
+    for first_sequence in [ORDINARY_SEQUENCE, ORDINARY_SEQUENCE + 100] {
+        owner.submit_externals(2, first_sequence..first_sequence + 100);
+        if first_sequence > ORDINARY_SEQUENCE {
+            assert_eq!(poll_batch(&mut owner, true), Some((false, 0, 2048)));
+        }
+        assert_eq!(poll_batch(&mut owner, false), None);
+        owner.now_ms = owner.mempool.get_timeout_ms();
+        assert_eq!(poll_batch(&mut owner, false), Some((true, 100, 100)));
+        owner.now_ms += 1;
+    }
+}
+
+#[test]
+fn express_externals_pass_a_spent_window_unless_their_sender_waits() {
+    let mut owner = Owner::new();
+    (owner.mempool.window).set_grants(Grant::MAX, create_grant(100));
+    let start_ms = 2 * TICK_MS;
+    owner.run_until(start_ms);
+    owner.submit_externals(1, 0..1000);
+    owner.run_until(start_ms + 400);
+    // These become ready behind more of the flood than the lower grant allows.
+    owner.submit_externals(2, ORDINARY_SEQUENCE..ORDINARY_SEQUENCE + 2);
+    owner.run_until(start_ms + 560);
+    (owner.mempool.window).set_grants(Grant::MAX, create_grant(64));
+    let chunk = Chunk {
+        candidates: [
+            create_candidate(1, 2000, 3, 0),
+            create_candidate(2, ORDINARY_SEQUENCE + 2, 3, 1),
+        ]
+        .into(),
+        byte_count: 1,
+    };
+    owner
+        .mempool
+        .push_chunk(read_clocks(start_ms + 560), 3, chunk);
+    owner.run_until(start_ms + TICK_MS);
+    let mut take_batch = || {
+        owner
+            .mempool
+            .take_batch(start_ms + TICK_MS, Size::MAX)
+            .unwrap_or_default()
+            .0
+    };
+    assert_eq!(take_batch(), Vec::from_iter(0..64));
+    assert_eq!(
+        take_batch(),
+        Vec::from_iter(ORDINARY_SEQUENCE..ORDINARY_SEQUENCE + 3)
+    );
+    assert!(take_batch().is_empty());
+}

@@ -263,6 +263,25 @@ fn flood_into_one_shard_is_shed_and_spares_other_payments() {
     });
 }
 
+/// Each owner could admit several blocks of this flood before its grant falls.
+#[test]
+fn heavy_flood_into_one_shard_spares_other_payments() {
+    run_scenario(1, create_parameters(100), async |cluster| {
+        cluster.wait_for_blocks(4, 10_000).await;
+        let load = Load {
+            ordinary_percent: 50,
+            flood_percent: 1_000,
+            duration_ms: 10 * TICK_MS,
+            ..Load::default()
+        };
+        let p99_ms = run_load(cluster, load).await.compute_p99_ms();
+        assert!(
+            p99_ms + TICK_MS <= 2_000,
+            "a flood into one shard delays unrelated debits to a p99 of {p99_ms} ms"
+        );
+    });
+}
+
 /// Other payments share the flood's connections and senders.
 #[test]
 fn long_flood_into_one_shard_gets_no_other_payment_refused() {

@@ -4,6 +4,7 @@
 //! on a short queue would otherwise overtake, and so supersede, the original's predecessors.
 
 mod schedule;
+mod selection;
 #[cfg(test)]
 mod tests;
 
@@ -20,6 +21,7 @@ use foldhash::HashMap;
 use rubicon_types::{MonotonicMs, TICK_MS};
 
 use self::schedule::{Schedule, Turn, TurnMeter, get_client};
+pub(super) use self::selection::Selection;
 use super::candidate::{Batching, Candidate, Chunk, ConnectionId, SessionId, SubmissionId};
 use crate::window::Size;
 
@@ -276,6 +278,11 @@ impl<X> Queue<X> {
         self.totals.size
     }
 
+    /// The number of connections that wait for a turn.
+    pub fn count_waiting_connections(&self) -> u64 {
+        self.schedule.count_turns() as u64
+    }
+
     /// Sizes the turns for blocks that hold `block_count` externals. Call it before [`Self::take_batch`].
     pub fn set_block_count(&mut self, block_count: u64) {
         self.schedule.set_block_count(block_count);
@@ -449,6 +456,7 @@ impl<X> Queue<X> {
     pub fn take_batch(
         &mut self,
         max_cost: u64,
+        mut selection: Selection,
         allowance: Allowance,
         now_ms: MonotonicMs,
     ) -> Vec<Candidate<X>> {
@@ -460,7 +468,13 @@ impl<X> Queue<X> {
         // A connection that can give nothing now is tried again after the others have given something,
         // which may include the original that its next external waits for.
         let (mut skipped_turns, mut retried_at_count) = (Vec::new(), 0);
+        let mut excluded_turns = Vec::new();
         while batch.cost < max_cost && batch.has_work_left() {
+            let is_excluded = |id| selection.excludes_connection(&self.connections[&id]);
+            if let Some(turn) = self.schedule.skip_turn(is_excluded) {
+                excluded_turns.push(turn);
+                continue;
+            }
             let previous_count = batch.candidates.len();
             let turn = self.schedule.run_turn(|id, meter| {
                 let connection = self
@@ -488,8 +502,7 @@ impl<X> Queue<X> {
                 }
             }
         }
-        skipped_turns
-            .into_iter()
+        (excluded_turns.into_iter().chain(skipped_turns))
             .for_each(|turn| self.schedule.push_turn(turn));
         batch.candidates
     }

@@ -114,6 +114,31 @@ impl Schedule {
         client.turns.insert((time, turn.served_to, turn.connection));
     }
 
+    /// The number of connections with a turn.
+    pub fn count_turns(&self) -> usize {
+        (self.clients.values())
+            .map(|client| client.turns.len())
+            .sum()
+    }
+
+    /// Removes the connection whose turn is next if `is_skipped` holds for it. No virtual time passes.
+    pub fn skip_turn(&mut self, is_skipped: impl FnOnce(ConnectionId) -> bool) -> Option<Turn> {
+        let client = self.clients.get_mut(&self.turns.first()?.1)?;
+        let &(next_time, served_to, connection) = client.turns.first()?;
+        is_skipped(connection).then(|| {
+            client.turns.pop_first();
+            if client.turns.is_empty() {
+                self.turns.pop_first();
+            }
+            Turn {
+                connection,
+                served_to,
+                next_time,
+                is_exhausted: false,
+            }
+        })
+    }
+
     /// Removes the connection whose turn is next, and lets `take_externals` serve it.
     pub fn run_turn(
         &mut self,

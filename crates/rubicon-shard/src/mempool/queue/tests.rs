@@ -59,7 +59,12 @@ fn many_sessions_on_one_connection_get_one_share() {
     queue.push_chunk(2, create_chunk(0, 300..1000, 1), MonotonicMs::ZERO);
     assert_eq!(
         list_indexes(
-            &queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO),
+            &queue.take_batch(
+                1024,
+                Selection::All,
+                allow_work(u64::MAX),
+                MonotonicMs::ZERO
+            ),
             0
         ),
         Vec::from_iter(0..512)
@@ -80,7 +85,12 @@ fn resend_waits_for_the_queued_original() {
             MonotonicMs::from_origin(session),
         );
     }
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
+    let batch = queue.take_batch(
+        1024,
+        Selection::All,
+        allow_work(u64::MAX),
+        MonotonicMs::ZERO,
+    );
     assert!(batch.len() == 602 && batch.is_sorted_by_key(|candidate| candidate.summary.sequence));
     assert!(queue.totals.first_copies.0.is_empty());
 }
@@ -91,7 +101,12 @@ fn forging_connection_pays_for_its_single_checks() {
     queue.push_chunk(1, create_chunk(1, 0..2000, 1), MonotonicMs::ZERO);
     queue.push_chunk(2, create_chunk(2, 0..2000, 1), MonotonicMs::ZERO);
     queue.record_signatures(1, 500, 500);
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
+    let batch = queue.take_batch(
+        1024,
+        Selection::All,
+        allow_work(u64::MAX),
+        MonotonicMs::ZERO,
+    );
     assert_eq!(
         (list_indexes(&batch, 1).len(), list_indexes(&batch, 2).len()),
         (128, 512)
@@ -124,7 +139,12 @@ fn burst_waits_and_sustained_overload_is_shed() {
     );
     assert_eq!(
         queue
-            .take_batch(10, allow_work(10), MonotonicMs::from_origin(7_200))
+            .take_batch(
+                10,
+                Selection::All,
+                allow_work(10),
+                MonotonicMs::from_origin(7_200)
+            )
             .len(),
         2
     );
@@ -155,6 +175,7 @@ fn queue_that_cannot_drain_in_time_is_flagged_until_the_load_falls() {
         }
         queue.take_batch(
             2048,
+            Selection::All,
             allow_work(u64::MAX),
             MonotonicMs::from_origin(tick * 600),
         );
@@ -204,7 +225,12 @@ fn one_sender_on_many_connections_gets_one_share_and_each_connection_a_turn() {
         queue.push_chunk(connection, create_chunk(1, 0..1000, 1), MonotonicMs::ZERO);
     }
     queue.push_chunk(101, create_chunk(2, 0..2000, 1), MonotonicMs::ZERO);
-    let batch = queue.take_batch(2048, allow_work(u64::MAX), MonotonicMs::ZERO);
+    let batch = queue.take_batch(
+        2048,
+        Selection::All,
+        allow_work(u64::MAX),
+        MonotonicMs::ZERO,
+    );
     assert_eq!(list_indexes(&batch, 2), Vec::from_iter(0..1024));
     let connections: BTreeSet<_> = batch.iter().map(|candidate| candidate.connection).collect();
     assert_eq!(Vec::from_iter(connections), [1, 2, 3, 4, 101]);
@@ -221,7 +247,12 @@ fn many_connections_and_senders_of_one_client_get_one_share() {
         );
     }
     queue.push_chunk(1 << 32, create_chunk(0, 0..1000, 1), MonotonicMs::ZERO);
-    let batch = queue.take_batch(1024, allow_work(u64::MAX), MonotonicMs::ZERO);
+    let batch = queue.take_batch(
+        1024,
+        Selection::All,
+        allow_work(u64::MAX),
+        MonotonicMs::ZERO,
+    );
     assert_eq!(list_indexes(&batch, 0), Vec::from_iter(0..512));
 }
 
@@ -233,7 +264,8 @@ fn client_behind_a_gateway_does_not_wait_for_another_on_the_same_stream() {
         candidate.connection = (1 + candidate.submission.index / 600) << 32;
     }
     queue.push_chunk(1, chunk, MonotonicMs::ZERO);
-    let batches = [(); 2].map(|()| queue.take_batch(1024, allow_work(3), MonotonicMs::ZERO));
+    let batches =
+        [(); 2].map(|()| queue.take_batch(1024, Selection::All, allow_work(3), MonotonicMs::ZERO));
     assert_eq!(
         batches.map(|batch| list_indexes(&batch, 1)),
         [[0, 1, 2], [600, 3, 4]]
@@ -255,10 +287,10 @@ fn external_that_does_not_fit_leaves_the_space_to_smaller_ones() {
         },
         ..allow_work(u64::MAX)
     };
-    let batch = queue.take_batch(1024, allowance, MonotonicMs::ZERO);
+    let batch = queue.take_batch(1024, Selection::All, allowance, MonotonicMs::ZERO);
     assert_eq!((batch.len(), list_indexes(&batch, 2)), (3, vec![0, 1, 2]));
     allowance.is_block_empty = true;
-    let batch = queue.take_batch(1024, allowance, MonotonicMs::ZERO);
+    let batch = queue.take_batch(1024, Selection::All, allowance, MonotonicMs::ZERO);
     assert_eq!((batch.len(), list_indexes(&batch, 1)), (1, vec![0]));
 }
 
@@ -270,7 +302,7 @@ fn backlog_of_an_outage_waits_only_while_it_shrinks() {
     let sheds_externals = |time_ms: &u64| {
         let now_ms = MonotonicMs::from_origin(*time_ms);
         if *time_ms < 60_000 {
-            queue.take_batch(1, allow_work(1), now_ms);
+            queue.take_batch(1, Selection::All, allow_work(1), now_ms);
         }
         !queue.shed_overdue(now_ms).is_empty()
     };

@@ -20,7 +20,7 @@ use rubicon_types::{Address, Hash, MonotonicMs};
 
 use super::{
     bounds::SequenceBounds,
-    candidate::{Candidate, Rejection, SubmissionId},
+    candidate::{Candidate, Rejection, Released, SubmissionId, get_sender_key},
     funds::{Coverage, Funding, Funds, Reservation},
     shared_funds::SharedFunds,
 };
@@ -90,7 +90,7 @@ pub(super) struct Totals<X> {
     /// The deferred externals that were released in this tick.
     pub deferred_size: Size,
     /// Output: the released externals, in order.
-    pub released: Vec<(X, Size)>,
+    pub released: Vec<Released<X>>,
     /// Output: the dropped submissions.
     pub rejected: Vec<(SubmissionId, Rejection)>,
 }
@@ -552,12 +552,17 @@ impl<X> Sender<X> {
         self.tick_work < max_work
     }
 
-    fn release_external(&mut self, candidate: Candidate<X>, is_unsecured: bool) -> (X, Size) {
+    fn release_external(&mut self, candidate: Candidate<X>, is_unsecured: bool) -> Released<X> {
         self.next_sequence = self
             .next_sequence
             .max(candidate.summary.sequence.saturating_add(1));
         self.tick_work += candidate.get_slot_work();
         self.wait = (is_unsecured || candidate.changes_keys).then_some(Wait::PredecessorOutcome);
-        (candidate.external, candidate.size)
+        Released {
+            external: candidate.external,
+            size: candidate.size,
+            sender_key: get_sender_key(&candidate.summary.sender),
+            is_express: candidate.is_express,
+        }
     }
 }

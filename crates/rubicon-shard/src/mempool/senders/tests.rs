@@ -38,7 +38,7 @@ fn add_external(senders: &mut Senders<u64>, candidate: Candidate<u64>) {
 
 fn take_sequences(senders: &mut Senders<u64>) -> Vec<u64> {
     (senders.totals.released.drain(..))
-        .map(|(sequence, _)| sequence)
+        .map(|released| released.external)
         .collect()
 }
 

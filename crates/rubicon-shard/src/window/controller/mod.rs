@@ -127,6 +127,12 @@ impl Window {
         self.decay.begin_slow_start(timed_out_work, external_count);
     }
 
+    /// Lets the unfinished block only grow as after a backlog, because a flood has begun. All shards
+    /// may get it at once, and would each admit several blocks of it before their grants fall.
+    pub fn limit_growth(&mut self) {
+        (self.saturated_external_work).get_or_insert(self.proven_external_work);
+    }
+
     /// The limit on the externals of a block.
     pub fn get_limit(&self) -> Size {
         Size {

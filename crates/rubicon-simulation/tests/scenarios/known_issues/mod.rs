@@ -4,7 +4,6 @@ mod admission;
 mod byzantine;
 mod clocks;
 mod latency;
-mod overload;
 mod recoveries;
 mod restarts;
 mod retention;

@@ -1,4 +1,4 @@
-# known-16: a flood into one shard delays unrelated payments (open)
+# known-16: a flood into one shard delays unrelated payments
 
 **Found by** the project's own runs ([one-machine targets](one-machine-targets.md)).
 
@@ -19,7 +19,7 @@ something else. That needs no word from the destination, and a payroll on its ow
 | 80% of the capacity beside a flood of 300%, for 33 s | Unrelated payments refused | None refused |
 | 50% beside 1,000%: p99 of the unrelated debits, against a bound of 1,400 ms | 1,685 | 1,508 |
 
-**Left.** From idle, an owner may take all spare capacity. The first block took 53 payments, and the second had only about 8 unrelated ones of 49. The other 41 were probably admitted before the lower grant
-arrived, and payments that have been admitted stay in order.
+**The first tick.** From idle, an owner may take all spare capacity. The first block took 53 payments, and the second had only about 8 unrelated ones of 49: the other 41 had been admitted before the lower grant
+arrived. So once an owner sees such a flood, its block may only double, or take an equal share, as after a backlog. The excess then misses a flush and is refused. A burst with a connection of its own still gets the whole window.
 
-**Test,** expected to fail: `heavy_flood_into_one_shard_spares_other_payments`.
+**Test:** `heavy_flood_into_one_shard_spares_other_payments`, which failed before.

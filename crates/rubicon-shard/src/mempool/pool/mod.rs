@@ -1,15 +1,18 @@
 //! Moves externals between the mempool's states, within the window.
 
-use std::collections::{BTreeMap, VecDeque};
+mod blocks;
+mod checks;
+
+use std::collections::VecDeque;
 
 use rubicon_engine::{ExternalSummary, OutcomeClass};
 use rubicon_types::{Address, Hash, Limits, MonotonicMs, ShardId};
 
 use super::{
-    candidate::{Candidate, Chunk, ConnectionId, Rejection, SessionId, SubmissionId},
-    flush::{FlushSchedule, Step},
+    candidate::{Candidate, Chunk, ConnectionId, Rejection, Released, SessionId, SubmissionId},
+    flush::FlushSchedule,
     funds::{Coverage, Funding},
-    queue::{Allowance, FullFlag, Queue},
+    queue::{FullFlag, Queue},
     senders::Senders,
 };
 use crate::{
@@ -21,11 +24,8 @@ use crate::{
 /// this part of `max_block_work`.
 const FULL_BATCH_COUNT: u64 = 1024;
 const FULL_BATCH_WORK_DIVISOR: u64 = 50;
-/// A larger check costs less per signature. So before a tick's last interval, a full batch waits for
-/// this many externals. The first call after [`LARGE_BATCH_WAIT_MS`], or the next step, ends the wait,
-/// because verifiers idle meanwhile (`journal/cpu-per-payment.md`).
-const LARGE_BATCH_COUNT: u64 = 2048;
-const LARGE_BATCH_WAIT_MS: u64 = 50;
+/// An express batch has at most this part of a block's externals, and of its window.
+const EXPRESS_DIVISOR: u64 = 16;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_MS: u64 = 250;
 /// Externals that arrive this early in a term count as replayed. Their successors wait for them,
@@ -35,6 +35,9 @@ const REPLAY_WINDOW_MS: u64 = 1_000;
 struct ReadyExternal<X> {
     external: X,
     size: Size,
+    /// `None` for those of abandoned blocks, which come first. Nothing overtakes them.
+    sender_key: Option<u64>,
+    is_express: bool,
     /// It enters no block with an earlier chain time, even if that block is late.
     released_at_ms: u64,
 }
@@ -63,6 +66,10 @@ pub struct Mempool<X> {
     due_ms: MonotonicMs,
     /// The same for the flush before.
     previous_due_ms: MonotonicMs,
+    /// Whether the last step found earlier externals still queued or being checked.
+    has_backlog: bool,
+    /// Whether that step's express batch has yet to be taken.
+    is_express_due: bool,
     /// The monotonic time since which a full batch has been queued.
     full_since_ms: Option<MonotonicMs>,
     checking_size: Size,
@@ -109,6 +116,8 @@ impl<X> Mempool<X> {
             started_ms: now.monotonic_ms,
             due_ms: MonotonicMs::ZERO,
             previous_due_ms: MonotonicMs::ZERO,
+            has_backlog: false,
+            is_express_due: false,
             full_since_ms: None,
             checking_size: Size::default(),
             ready_size: Size::default(),
@@ -135,54 +144,6 @@ impl<X> Mempool<X> {
             total_work: u64::MAX,
             ..self.window.get_limit()
         })
-    }
-
-    /// Rejects the ready externals that a change of the limits or the fee excludes from the next block,
-    /// and those of their successors that may not skip them.
-    pub fn reject_outdated_externals(
-        &mut self,
-        now: Now,
-        summarize_external: impl Fn(&X) -> ExternalSummary,
-        find_fee_rejection: impl Fn(&X) -> Option<Rejection>,
-    ) {
-        let find_rejection = |mempool: &Self, entry: &ReadyExternal<X>| {
-            (!mempool.fits_in_block(entry.size))
-                .then_some(Rejection::TooLarge)
-                .or_else(|| find_fee_rejection(&entry.external))
-        };
-        if (self.ready.iter()).all(|entry| find_rejection(self, entry).is_none()) {
-            return;
-        }
-        self.collect_released(now);
-        // Of each sender with a rejected external, the sequence number after those that stay.
-        let (mut next_sequences, mut rejected) = (BTreeMap::new(), Vec::new());
-        for entry in std::mem::take(&mut self.ready) {
-            let summary = summarize_external(&entry.external);
-            let is_after_gap = (next_sequences.get(&summary.sender))
-                .is_some_and(|&next| !self.senders.may_run_at(&summary, next));
-            match find_rejection(self, &entry).or(is_after_gap.then_some(Rejection::SequenceGap)) {
-                Some(rejection) => {
-                    self.ready_size -= entry.size;
-                    (next_sequences.entry(summary.sender)).or_insert(summary.sequence);
-                    rejected.push((summary, rejection));
-                }
-                None => {
-                    (next_sequences.entry(summary.sender))
-                        .and_modify(|next| *next = summary.sequence.saturating_add(1).max(*next));
-                    self.ready.push_back(entry);
-                }
-            }
-        }
-        // A removal releases held successors, so they must see the gap first.
-        for (sender, next_sequence) in next_sequences {
-            self.senders.lower_next_sequence(&sender, next_sequence);
-        }
-        for (summary, rejection) in rejected {
-            if let Some((submissions, _)) = self.remove_external(&summary, OutcomeClass::Skipped) {
-                let rejections = submissions.map(|submission| (submission, rejection));
-                self.senders.totals.rejected.extend(rejections);
-            }
-        }
     }
 
     /// Forgets every submission and outstanding check, after their sessions were closed. Ready externals stay.
@@ -271,34 +232,6 @@ impl<X> Mempool<X> {
         self.senders.totals.rejected.extend(rejections);
     }
 
-    /// Does what is due at `now`. If `has_free_thread`, returns the next candidates to check.
-    pub fn poll_check(&mut self, now: Now, has_free_thread: bool) -> Option<Vec<Candidate<X>>> {
-        while let Some(step) = self.schedule.poll_step(now.chain_ms) {
-            self.start_step(now, step);
-        }
-        self.senders.release_gaps(self.compute_gap_barrier_ms(now));
-        // Deferred externals come first, but leave half of the window to the queue.
-        let deferred_limit = self
-            .window
-            .get_limit()
-            .scale_by(self.schedule.get_fractions().0 / 2.0);
-        self.release_externals(now, deferred_limit - self.senders.totals.deferred_size);
-        if let Some(candidates) = has_free_thread
-            .then(|| self.dequeue_candidates(now))
-            .flatten()
-        {
-            return Some(candidates);
-        }
-        if self.schedule.is_last_step() {
-            self.release_externals(now, Size::MAX);
-            self.binding_limit = self.find_admission_limit(now);
-        }
-        if self.checking_size.count == 0 {
-            self.schedule.record_checks_finished(now.chain_ms);
-        }
-        None
-    }
-
     /// Externals that arrived before this monotonic time no longer wait for a gap to be filled.
     fn compute_gap_barrier_ms(&self, now: Now) -> MonotonicMs {
         if now.monotonic_ms < self.started_ms + RECONNECT_WAIT_MS {
@@ -307,40 +240,21 @@ impl<X> Mempool<X> {
         (now.monotonic_ms + 1).subtract_duration(self.schedule.get_gap_wait_ms(now.chain_ms))
     }
 
-    fn start_step(&mut self, now: Now, step: Step) {
-        let shed = self.queue.shed_overdue(now.monotonic_ms);
-        self.reject_shed(shed);
-        self.unusable_space = None;
-        match step {
-            Step::Flush => (self.previous_due_ms, self.due_ms) = (self.due_ms, now.monotonic_ms),
-            Step::Tick => {
-                self.queue.start_tick();
-                self.senders.start_tick();
-            }
-        }
-    }
-
-    /// Makes the released externals ready, with deferred ones up to `deferred_space` and the window.
-    fn release_externals(&mut self, now: Now, deferred_space: Size) {
-        self.collect_released(now);
-        let allowance = self.get_allowance(now, Size::default());
-        // The last deferred external could exceed a limit that no external may exceed.
-        let free_space = match allowance.max_space.total_work {
-            u64::MAX => allowance.paced_space,
-            _ => Size::default(),
-        };
-        self.senders
-            .release_deferred(deferred_space.min(free_space));
-        self.collect_released(now);
-    }
-
     fn collect_released(&mut self, now: Now) {
-        for (external, size) in self.senders.totals.released.drain(..) {
+        for Released {
+            external,
+            size,
+            sender_key,
+            is_express,
+        } in self.senders.totals.released.drain(..)
+        {
             self.ready_size += size;
             self.largest_work = self.largest_work.max(size.total_work);
             self.ready.push_back(ReadyExternal {
                 external,
                 size,
+                sender_key: Some(sender_key),
+                is_express,
                 released_at_ms: now.chain_ms,
             });
         }
@@ -353,87 +267,6 @@ impl<X> Mempool<X> {
         match self.largest_work > window_work {
             true => self.largest_work - window_work / 2,
             false => 0,
-        }
-    }
-
-    /// What is left for the next tick's block, besides `reserved_size`.
-    fn get_allowance(&self, now: Now, reserved_size: Size) -> Allowance {
-        let mut used = reserved_size + self.checking_size + self.ready_size;
-        if self.block_time_ms > now.chain_ms {
-            used += self.block_size;
-        }
-        // After its tick, the largest external's block is no longer part of `used`.
-        let uncounted_work = match self.largest_work <= used.total_work {
-            true => self.get_uncounted_work(),
-            false => 0,
-        };
-        used.total_work -= uncounted_work;
-        let (limit, (paced_fraction, max_fraction)) =
-            (self.get_block_limit(), self.schedule.get_fractions());
-        let mut max_space = limit.scale_by(max_fraction) - used;
-        if uncounted_work == 0 {
-            max_space.total_work = u64::MAX;
-        }
-        Allowance {
-            paced_space: limit.scale_by(paced_fraction) - used,
-            max_space,
-            is_block_empty: used.count == 0,
-        }
-    }
-
-    /// Whether `candidate`, which has just left the queue, was already due at an earlier flush.
-    pub fn has_missed_flush(&self, candidate: &Candidate<X>) -> bool {
-        candidate.arrived_ms < self.previous_due_ms
-    }
-
-    fn has_due_externals(&self) -> bool {
-        (self.queue.get_oldest_arrival_ms()).is_some_and(|arrived_ms| arrived_ms <= self.due_ms)
-    }
-
-    fn can_use_allowance(&self, allowance: &Allowance) -> bool {
-        !allowance.paced_space.is_exhausted()
-            && !(self.unusable_space).is_some_and(|space| allowance.max_space.fits_in(space))
-    }
-
-    fn dequeue_candidates(&mut self, now: Now) -> Option<Vec<Candidate<X>>> {
-        let mut allowance = self.get_allowance(now, self.senders.totals.reserved_size);
-        let max_batch = Size {
-            count: match self.schedule.is_last_interval() {
-                true => FULL_BATCH_COUNT,
-                false => LARGE_BATCH_COUNT,
-            },
-            ..self.full_batch
-        };
-        self.full_since_ms = ((self.full_batch - self.queue.size()).is_exhausted())
-            .then(|| self.full_since_ms.unwrap_or(now.monotonic_ms));
-        let is_due = (max_batch - self.queue.size()).is_exhausted()
-            || (self.full_since_ms)
-                .is_some_and(|since_ms| since_ms + LARGE_BATCH_WAIT_MS <= now.monotonic_ms)
-            || self.has_due_externals();
-        if !is_due || !self.can_use_allowance(&allowance) {
-            return None;
-        }
-        allowance.paced_space = allowance.paced_space.min(max_batch);
-        self.queue
-            .set_block_count(self.window.get_limit().count_fitting(self.queue.size()));
-        let candidates = self
-            .queue
-            .take_batch(max_batch.count, allowance, now.monotonic_ms);
-        self.unusable_space = candidates.is_empty().then_some(allowance.max_space);
-        self.checking_size += candidates.iter().map(|candidate| candidate.size).sum();
-        (!candidates.is_empty()).then_some(candidates)
-    }
-
-    fn find_admission_limit(&self, now: Now) -> BindingLimit {
-        let allowance = self.get_allowance(now, self.senders.totals.reserved_size);
-        if !self.has_due_externals() && !self.senders.has_deferred() {
-            BindingLimit::None
-        } else if self.can_use_allowance(&allowance) {
-            BindingLimit::OwnerChecks
-        } else {
-            let sample = self.block_size + self.ready_size + self.queue.size();
-            self.window
-                .find_binding_limit(allowance.paced_space, sample)
         }
     }
 
@@ -534,24 +367,6 @@ impl<X> Mempool<X> {
         self.senders.reject_all_held(sender);
     }
 
-    /// Whether the owner should flush now, without waiting for its schedule.
-    pub fn has_full_batch(&self) -> bool {
-        (self.full_batch - self.ready_size).is_exhausted()
-    }
-
-    /// Limits the declared work of all externals of the unfinished block, in addition to the window.
-    pub fn limit_block_work(&mut self, declared_work: u64) {
-        self.block_work_limit = declared_work;
-    }
-
-    /// The declared work that the unfinished block's externals are expected to reach: an eighth above the
-    /// previous block's, or that of all which have arrived if it is higher.
-    pub fn predict_block_work(&self) -> u64 {
-        let arrived_size =
-            self.block_size + self.ready_size + self.checking_size + self.queue.size();
-        (arrived_size.declared_work).max(self.previous_block_work + self.previous_block_work / 8)
-    }
-
     /// The limit on the externals of the unfinished block.
     fn get_block_limit(&self) -> Size {
         let block_limit = Size {
@@ -559,59 +374,5 @@ impl<X> Mempool<X> {
             ..Size::MAX
         };
         self.window.get_limit().min(block_limit)
-    }
-
-    /// Removes the next externals for the block at `chain_time_ms`, within the window and `max_size`.
-    /// The last external of a block may exceed the window, but no protocol limit.
-    pub fn take_batch(&mut self, chain_time_ms: u64, max_size: Size) -> Option<(Vec<X>, Size)> {
-        let space = self.get_block_limit() - self.block_size;
-        let max_size = Size {
-            total_work: u64::MAX,
-            ..space.min(max_size)
-        };
-        let (mut externals, mut size) = (Vec::new(), Size::default());
-        let max_work = (self.get_block_limit().total_work)
-            .saturating_add(self.get_uncounted_work())
-            .saturating_sub(self.block_size.total_work);
-        while let Some(next) = (self.ready).pop_front_if(|next| {
-            next.released_at_ms <= chain_time_ms
-                && (size + next.size).fits_in(max_size)
-                && (size.total_work < space.total_work || (size + next.size).total_work <= max_work)
-        }) {
-            size += next.size;
-            externals.push(next.external);
-        }
-        self.ready_size -= size;
-        (self.block_size, self.block_time_ms) = (self.block_size + size, chain_time_ms);
-        (size.count > 0).then_some((externals, size))
-    }
-
-    /// Ends the block at `chain_time_ms`, and returns what kept further externals out of it.
-    pub fn finish_block(&mut self, chain_time_ms: u64) -> BindingLimit {
-        let size = std::mem::take(&mut self.block_size);
-        let space = self.get_block_limit() - size;
-        self.largest_work =
-            (self.ready.iter().map(|entry| entry.size.total_work)).fold(0, u64::max);
-        (self.block_work_limit, self.previous_block_work) = (u64::MAX, size.declared_work);
-        let mut limit = std::mem::replace(&mut self.binding_limit, BindingLimit::None);
-        if let Some(next) = (self.ready.front()).filter(|next| next.released_at_ms <= chain_time_ms)
-        {
-            limit = self.window.find_binding_limit(space, next.size);
-        }
-        self.window.finish_block(chain_time_ms, size, limit);
-        limit
-    }
-
-    /// Puts `externals`, which are those of abandoned blocks and of the unfinished one, before all others.
-    pub fn restore_externals(&mut self, externals: impl DoubleEndedIterator<Item = (X, Size)>) {
-        self.block_size = Size::default();
-        for (external, size) in externals.rev() {
-            self.ready_size += size;
-            self.ready.push_front(ReadyExternal {
-                external,
-                size,
-                released_at_ms: 0,
-            });
-        }
     }
 }
