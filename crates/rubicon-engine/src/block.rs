@@ -8,7 +8,7 @@ use rubicon_types::{
 };
 
 use crate::{
-    Executor,
+    Executor, ExternalList,
     hashing::StreamHasher,
     prefetch::{prefetch, prefetch_start},
     sort::find_partition_points,
@@ -60,7 +60,7 @@ pub struct Block<E: Executor> {
     /// The processing position after the block.
     pub position: ProcessingPosition,
     /// The externals in input order.
-    pub externals: Vec<E::External>,
+    pub externals: ExternalList<E::External>,
     /// The outcome code of each external.
     pub outcomes: Vec<u8>,
     /// The internal messages that were returned to their senders.
@@ -82,7 +82,9 @@ impl<E: Executor> Block<E> {
         (0..offsets.len()).for_each(|index| prefetch_start(slice.get_bytes_from(index)));
         let lts = Vec::from_iter(slice.iter().map(|message| message.lt));
         let get_emitter = |earlier_count: usize| {
-            (self.externals[..earlier_count].last()).inspect(|&external| prefetch(external))
+            let emitter = self.externals.get_external(earlier_count.checked_sub(1)?);
+            prefetch(emitter);
+            Some(emitter)
         };
         let earlier_counts = find_partition_points(&self.external_lts, &lts);
         let emitters = Vec::from_iter(earlier_counts.into_iter().map(get_emitter));

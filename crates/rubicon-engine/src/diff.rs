@@ -1,38 +1,61 @@
 //! Derives a block's queue diff from its externals and results. Building and decoding share it.
 
-use rubicon_types::{Message, QueueDiff, ShardId, Slice, SliceBuilder};
+use rubicon_types::{Message, QueueDiff, ShardId, Slice};
 
 use crate::{
     Executor, Outbox,
     executor::{derive_messages, get_message, iterate_messages},
     prefetch::prefetch_spare_capacity,
     record::Results,
+    sort::sort_by_upper_half,
     workers::Workers,
 };
 
-/// The messages to one shard, in the order in which they were added. Their buffer becomes that of the slice.
-#[derive(Clone, Default)]
-struct Bucket {
-    bytes: Vec<u8>,
-    /// For each message, the first four bytes of its destination, and then its offset.
-    sort_keys: Vec<u64>,
+/// The bits of a sort key: those of the shard, and then the first ones of the destination.
+const KEY_BITS: u32 = 22;
+
+/// A block's outgoing messages by destination shard, in the order in which they were added.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Buckets {
+    /// Each becomes the buffer of its slice.
+    buffers: Vec<Vec<u8>>,
+    /// For each message, its key and then its offset in its buffer.
+    items: Vec<u64>,
+    prefix_bits: u32,
+}
+
+impl Buckets {
+    #[inline(always)]
+    pub fn push_message(&mut self, message: Message<'_>) {
+        let shard = message.destination.shard(self.buffers.len() as u8);
+        let prefix = u32::from_be_bytes(message.destination.0.as_chunks().0[0]);
+        let key = u32::from(shard.0) << self.prefix_bits | prefix >> (32 - self.prefix_bits);
+        let buffer = &mut self.buffers[shard.index()];
+        self.items.push(u64::from(key) << 32 | buffer.len() as u64);
+        message.write_to(buffer);
+        // The processor does not follow this many streams.
+        prefetch_spare_capacity(buffer);
+    }
 }
 
 /// Collects a block's outgoing messages, one batch of externals at a time.
-pub(crate) struct DiffBuilder {
-    /// By destination shard.
-    buckets: Vec<Bucket>,
-    /// The externals that the block is expected to have, until the first ones arrive.
-    expected_count: usize,
-}
+pub(crate) struct DiffBuilder(Buckets);
 
 impl DiffBuilder {
-    /// Creates the builder of a block with about `expected_count` externals.
-    pub fn new(shard_count: u8, expected_count: usize) -> Self {
-        Self {
-            buckets: vec![Bucket::default(); shard_count.into()],
-            expected_count,
-        }
+    /// Creates the builder of a block with about `expected_count` externals. `expected_bytes` has the
+    /// likely size of each shard's slice, or is empty.
+    pub fn new(shard_count: u8, expected_count: usize, expected_bytes: &[usize]) -> Self {
+        let create_buffer = |shard: usize| {
+            let byte_count = expected_bytes.get(shard).copied().unwrap_or(0);
+            // About three standard deviations of the difference between two blocks.
+            let spare_bytes = (48 * byte_count.isqrt()).max(byte_count / 16);
+            Vec::with_capacity(byte_count + spare_bytes.min(byte_count / 2))
+        };
+        Self(Buckets {
+            buffers: (0..shard_count.into()).map(create_buffer).collect(),
+            items: Vec::with_capacity(expected_count + expected_count / 8),
+            prefix_bits: KEY_BITS - u32::from(shard_count).next_power_of_two().ilog2(),
+        })
     }
 
     /// Adds the messages of the next `externals` in input order, which ran at `lts` with `outcomes`.
@@ -43,79 +66,65 @@ impl DiffBuilder {
         outcomes: &[u8],
         lts: &[u64],
     ) {
-        const READ_BACK_BYTES: usize = 4 << 10;
         let mut outbox = Outbox::default();
-        outbox.bytes.reserve(2 * READ_BACK_BYTES);
+        outbox.buckets = Some(std::mem::take(&mut self.0));
         for ((external, &outcome), &lt) in externals.iter().zip(outcomes).zip(lts) {
             outbox.start_message(lt, u8::MAX);
             derive_messages(executor, external, outcome, &mut outbox);
-            // Reading each message back at once would wait for its stores to reach the cache.
-            if outbox.bytes.len() >= READ_BACK_BYTES {
-                self.add_messages(&outbox.bytes);
-                outbox.truncate(0);
-            }
         }
-        self.add_messages(&outbox.bytes);
-    }
-
-    /// Appends each of the encoded messages in `bytes` to its bucket.
-    fn add_messages(&mut self, bytes: &[u8]) {
-        let shard_count = self.buckets.len();
-        if let Some((_, first)) = iterate_messages(bytes).next() {
-            let message_count = std::mem::take(&mut self.expected_count) * 9 / 8 / shard_count;
-            for bucket in self.buckets.iter_mut().filter(|_| message_count > 0) {
-                bucket.sort_keys.reserve(message_count);
-                (bucket.bytes)
-                    .reserve(message_count * (Message::FRAMING_BYTES + first.payload.len()));
-            }
-        }
-        for (offset, message) in iterate_messages(bytes) {
-            let bucket = &mut self.buckets[message.destination.shard(shard_count as u8).index()];
-            let prefix = u32::from_be_bytes(message.destination.0.as_chunks().0[0]);
-            (bucket.sort_keys).push(u64::from(prefix) << 32 | bucket.bytes.len() as u64);
-            let length = Message::FRAMING_BYTES + message.payload.len();
-            bucket.bytes.extend_from_slice(&bytes[offset..][..length]);
-            // The processor does not follow this many streams.
-            prefetch_spare_capacity(&bucket.bytes);
-        }
+        self.0 = outbox.buckets.expect("the outbox keeps its buckets");
     }
 
     /// Adds `emitted`, the encoded messages that the commit record stores, and builds the slices.
-    pub fn finish(mut self, emitted: &[u8], workers: Workers<'_>) -> QueueDiff {
-        self.add_messages(emitted);
-        let slices = workers.map(self.buckets, Bucket::into_slice);
-        QueueDiff::new((0..).map(ShardId).zip(slices))
+    pub fn finish(self, emitted: &[u8], workers: Workers<'_>) -> QueueDiff {
+        let Self(mut buckets) = self;
+        iterate_messages(emitted).for_each(|(_, message)| buckets.push_message(message));
+        sort_by_upper_half(&mut buckets.items, 1 << KEY_BITS);
+        let mut items = &mut buckets.items[..];
+        let take_items = |(shard, buffer)| {
+            let count = items.partition_point(|item| item >> (32 + buckets.prefix_bits) <= shard);
+            (
+                buffer,
+                items.split_off_mut(..count).expect("count is in range"),
+            )
+        };
+        let mut tasks = Vec::from_iter((0..).zip(buckets.buffers).map(take_items));
+        let task_length = tasks.len().div_ceil(workers.thread_count());
+        let slices = workers.map(tasks.chunks_mut(task_length).collect(), |tasks| {
+            let mut unsorted = Vec::new();
+            let create_slice = |(buffer, items): &mut (Vec<u8>, &mut [u64])| {
+                sort_messages(std::mem::take(buffer), items, &mut unsorted)
+            };
+            Vec::from_iter(tasks.iter_mut().map(create_slice))
+        });
+        QueueDiff::new((0..).map(ShardId).zip(slices.into_iter().flatten()))
     }
 }
 
-impl Bucket {
-    /// Sorts the messages by (destination, logical time).
-    fn into_slice(mut self) -> Slice {
-        let unsorted = self.bytes.clone();
-        self.sort_keys.sort_unstable();
-        let get_order = |sort_key: &u64| {
-            let message = get_message(&unsorted, *sort_key as u32 as usize);
-            (message.destination, message.lt)
+/// Sorts the messages in `buffer` by (destination, logical time). `items` are theirs, in order of their keys.
+fn sort_messages(mut buffer: Vec<u8>, items: &mut [u64], unsorted: &mut Vec<u8>) -> Slice {
+    unsorted.clone_from(&buffer);
+    let get_order = |item: &u64| {
+        let message = get_message(unsorted, *item as u32 as usize);
+        (message.destination, message.lt)
+    };
+    for same_key in items.chunk_by_mut(|left, right| left >> 32 == right >> 32) {
+        let is_in_order = |left: &u64, right: &u64| {
+            let (left, right) = (get_order(left), get_order(right));
+            left.0 == right.0 && left.1 < right.1
         };
-        for same_prefix in (self.sort_keys).chunk_by_mut(|left, right| left >> 32 == right >> 32) {
-            let is_in_order = |left: &u64, right: &u64| {
-                let (left, right) = (get_order(left), get_order(right));
-                left.0 == right.0 && left.1 < right.1
-            };
-            if !same_prefix.is_sorted_by(is_in_order) {
-                same_prefix.sort_by_key(get_order);
-            }
+        if !same_key.is_sorted_by(is_in_order) {
+            same_key.sort_by_key(get_order);
         }
-        // Caches count a slice by its length.
-        if self.bytes.capacity() > unsorted.len() + unsorted.len() / 2 {
-            self.bytes = Vec::with_capacity(unsorted.len());
-        }
-        let mut builder = SliceBuilder::with_buffer(self.bytes, self.sort_keys.len());
-        for &sort_key in &self.sort_keys {
-            builder.push_encoded(&unsorted[sort_key as u32 as usize..]);
-        }
-        builder.finish()
     }
+    // Caches count a slice by its length.
+    if buffer.capacity() > 2 * unsorted.len() {
+        buffer = Vec::with_capacity(unsorted.len());
+    }
+    Slice::from_encodings(
+        buffer,
+        items.iter().map(|&item| &unsorted[item as u32 as usize..]),
+    )
 }
 
 /// Builds the diff of a block in one piece.
@@ -126,7 +135,7 @@ pub(crate) fn derive_diff<E: Executor>(
     results: &Results,
     workers: Workers<'_>,
 ) -> QueueDiff {
-    let mut builder = DiffBuilder::new(shard_count, externals.len());
+    let mut builder = DiffBuilder::new(shard_count, externals.len(), &[]);
     let (outcomes, lts) = (&results.external_outcomes, &results.external_lts);
     builder.add_externals(executor, externals, outcomes, lts);
     builder.finish(&results.emitted, workers)

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rubicon_types::{EpochConfig, Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
 
 use crate::{
-    Block, BlockError, Executor, InboundQueue, PlanError, ShardState,
+    Block, BlockError, Executor, ExternalBatch, ExternalList, InboundQueue, PlanError, ShardState,
     block::hash_externals,
     builder::split_externals,
     conversion::is_conversion,
@@ -128,7 +128,7 @@ impl<E: Executor> Engine<E> {
         let block = Block {
             header,
             position,
-            externals,
+            externals: ExternalList::from_iter([ExternalBatch::new(externals)]),
             outcomes: results.external_outcomes,
             bounces: results.bounces,
             external_lts: results.external_lts,
@@ -248,10 +248,8 @@ impl<E: Executor> Engine<E> {
             });
         }
         let (leading, trailing) = split_externals(&block.externals, header.leading_external_count)?;
-        let external_work = (leading.iter())
-            .map(|external| executor.declare_external(external).work)
-            .fold(0, u64::saturating_add);
-        let leading = plan_externals(executor, limits, leading, parent.end_lt.saturating_add(1));
+        let leading = plan_externals(executor, leading, parent.end_lt.saturating_add(1));
+        let (external_work, leading) = (leading.work, leading.schedule.pack_externals(limits));
         let plan = plan_queue(&PlanInputs {
             executor,
             limits,
@@ -263,7 +261,8 @@ impl<E: Executor> Engine<E> {
             reserved_range_work: limits.get_reserved_range_work(header.inbound_work_budget),
             start_lt: leading.end_lt,
         })?;
-        let trailing = plan_externals(executor, limits, trailing, plan.schedule.end_lt);
+        let trailing = plan_externals(executor, trailing, plan.schedule.end_lt);
+        let trailing = trailing.schedule.pack_externals(limits);
         Ok(BlockPlan {
             position: plan.position,
             end_lt: trailing.end_lt,

@@ -1,8 +1,11 @@
 //! Runs a schedule: groups in sequence, and the slots of a group in parallel.
+//!
+//! One thread runs the steps in their order, which need not be packed into slots.
 
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
+    hint::select_unpredictable,
     mem,
 };
 
@@ -11,8 +14,8 @@ use rubicon_types::{Address, AddressFilter, Charge, ForwardingEdge, Progress};
 use crate::{
     DECLARATION_EXCEEDED, Executor, Outbox, SlotContext,
     executor::{BlockContext, derive_messages, get_message, iterate_messages},
-    planner::{Schedule, Slot, Source, Step},
-    prefetch::{BATCH_LENGTH, prefetch, prefetch_start},
+    planner::{PlannedSlice, Schedule, Slot, Step},
+    prefetch::{BATCH_LENGTH, prefetch_start},
     workers::Workers,
 };
 
@@ -90,16 +93,20 @@ impl EdgeCounts {
 pub(crate) struct Execution<'a, E: Executor> {
     pub executor: &'a E,
     pub schedule: &'a Schedule,
+    /// Empty for the queue.
     pub externals: &'a [E::External],
+    pub slices: &'a [PlannedSlice<'a>],
     pub block: BlockContext,
 }
 
-/// Consecutive slots, with exclusive access to their accounts and outcomes.
+/// Consecutive steps, with exclusive access to their accounts and outcomes.
 struct Task<'a, A> {
-    slots: &'a [Slot],
+    first_step: u32,
+    first_account: u32,
     work: u64,
-    /// Starts at the first slot's account.
+    /// Starts at `first_account`.
     accounts: &'a mut [Option<A>],
+    /// One for each step.
     outcomes: &'a mut [u8],
 }
 
@@ -119,123 +126,107 @@ impl<E: Executor> Execution<'_, E> {
     /// Runs the schedule on `accounts`, which correspond to the schedule's. The result does not
     /// depend on `workers`, because slots share no account and their effects are merged in order.
     pub fn run(&self, accounts: &mut [Option<E::Account>], workers: Workers<'_>) -> Effects {
-        let mut effects = Effects {
-            outcomes: vec![0; self.schedule.steps.len()],
-            ..Effects::default()
+        let mut outcomes = vec![0; self.schedule.steps.len()];
+        let mut results = Vec::new();
+        let run_task = |task: Task<'_, E::Account>| match self.externals {
+            [] => self.run_task::<false>(task),
+            _ => self.run_task::<true>(task),
         };
-        let mut creations = Vec::new();
-        for slots in self.schedule.groups() {
-            let mut tasks = split_group(
-                slots,
+        if workers.thread_count() == 1 {
+            results.push(run_task(Task {
+                first_step: 0,
+                first_account: 0,
+                work: 0,
                 accounts,
-                &mut effects.outcomes,
-                workers.thread_count(),
+                outcomes: &mut outcomes,
+            }));
+        } else {
+            assert!(
+                self.schedule.groups().next().is_some(),
+                "parallel steps must be packed"
             );
-            tasks.sort_by_key(|task| Reverse(task.work));
-            let mut results = workers.map(tasks, |task| self.run_task(task));
-            results.sort_by_key(|result| result.first_step);
-            for result in results {
-                effects.emitted.extend(result.outbox.bytes);
-                effects.charges.extend(result.charges);
-                effects.fees = effects.fees.saturating_add(result.fees);
-                effects.edge_counts.extend(result.edge_counts);
-                effects.missing_account_count += result.missing_account_count;
-                creations.extend(result.creations);
+            for slots in self.schedule.groups() {
+                let mut tasks = split_group(slots, accounts, &mut outcomes, workers.thread_count());
+                tasks.sort_by_key(|task| Reverse(task.work));
+                results.extend(workers.map(tasks, run_task));
             }
+            results.sort_by_key(|result| result.first_step);
+        }
+        let (mut effects, mut creations) = (Effects::default(), Vec::new());
+        for result in results {
+            append_items(&mut effects.emitted, result.outbox.bytes);
+            append_items(&mut effects.charges, result.charges);
+            append_items(&mut effects.edge_counts, result.edge_counts);
+            append_items(&mut creations, result.creations);
+            effects.fees = effects.fees.saturating_add(result.fees);
+            effects.missing_account_count += result.missing_account_count;
         }
         // The logical times of externals follow the input order, not the slots.
         sort_by_logical_time(&mut effects.emitted);
         creations.sort_unstable();
         effects.created_accounts = creations.into_iter().map(|(_, account)| account).collect();
-        effects
+        Effects {
+            outcomes,
+            ..effects
+        }
     }
 
-    fn run_task(&self, task: Task<'_, E::Account>) -> TaskEffects {
-        let first = &task.slots[0];
+    /// One loop over the steps has no branch on a slot's length, which the processor could not predict.
+    #[inline(never)]
+    fn run_task<const IS_EXTERNAL: bool>(&self, task: Task<'_, E::Account>) -> TaskEffects {
         let mut effects = TaskEffects {
-            first_step: first.steps.start,
+            first_step: task.first_step,
             charges: Vec::with_capacity(task.outcomes.len().min(self.externals.len())),
             ..TaskEffects::default()
         };
-        let mut outcomes = task.outcomes.iter_mut();
-        let mut upcoming_steps = self
-            .schedule
-            .steps
-            .iter()
-            .skip(first.steps.start as usize + BATCH_LENGTH);
-        for slot in task.slots {
-            let address = &self.schedule.accounts[slot.account as usize];
-            let account = &mut task.accounts[(slot.account - first.account) as usize];
-            let mut context = SlotContext::new(address, account, &self.block);
-            for (step, outcome) in self.schedule.get_steps(slot).iter().zip(&mut outcomes) {
-                upcoming_steps
-                    .next()
-                    .inspect(|step| self.prefetch_message(step));
-                let was_missing = context.account.is_none();
-                *outcome = self.run_step(step, &mut context, &mut effects.outbox);
-                effects.add_charge(step, mem::take(&mut context.charge));
-                if mem::take(&mut context.has_ended_forwarding) {
-                    effects.end_forwarding(*address);
-                }
-                if was_missing {
-                    effects.missing_account_count += 1;
-                    (effects.creations)
-                        .extend(context.account.is_some().then_some((step.lt, slot.account)));
-                }
+        let steps = &self.schedule.steps[task.first_step as usize..][..task.outcomes.len()];
+        let (mut slot_start, mut bounce_count) = (0, 0);
+        for (position, (step, outcome)) in steps.iter().zip(task.outcomes).enumerate() {
+            if !IS_EXTERNAL && let Some(upcoming) = steps.get(position + BATCH_LENGTH) {
+                prefetch_start(self.slices[upcoming.slice as usize].get_bytes_from(upcoming));
             }
-            if !effects.outbox.forwarded_offsets.is_empty() {
-                effects.count_edges(*address);
+            let address = &self.schedule.accounts[step.account as usize];
+            let account = &mut task.accounts[(step.account - task.first_account) as usize];
+            let was_missing = account.is_none();
+            let mut context = SlotContext::new(address, account, &self.block, step.work.into());
+            *outcome = self.run_step::<IS_EXTERNAL>(step, &mut context, &mut effects.outbox);
+            effects.fees = effects.fees.saturating_add(context.charge.fee);
+            match IS_EXTERNAL {
+                true => effects.charges.push(context.charge),
+                false => bounce_count += context.bounce_count,
             }
-            if 2 * context.bounce_count > slot.steps.len() as u64 {
-                let edge = ForwardingEdge {
-                    from: *address,
-                    to: *address,
-                };
-                effects.edge_counts.push((edge, context.bounce_count));
+            if context.has_ended_forwarding {
+                effects.end_forwarding(*address);
             }
+            if was_missing {
+                effects.missing_account_count += 1;
+                (effects.creations).extend(account.is_some().then_some((step.lt, step.account)));
+            }
+            let has_edges = bounce_count > 0 || !effects.outbox.forwarded_offsets.is_empty();
+            if has_edges && step.is_slot_end {
+                let step_count = position + 1 - slot_start;
+                effects.end_slot(*address, step_count, mem::take(&mut bounce_count));
+            }
+            slot_start = select_unpredictable(step.is_slot_end, position + 1, slot_start);
         }
         effects
     }
 
-    #[inline]
-    fn prefetch_message(&self, step: &Step) {
-        match step.source {
-            Source::External(index) => prefetch(&self.externals[index as usize]),
-            Source::Internal {
-                segment,
-                slice,
-                index,
-            } => prefetch_start(
-                self.schedule
-                    .get_slice(segment, slice)
-                    .get_bytes_from(index as usize),
-            ),
-        }
-    }
-
     /// Runs one message, undoes it if it exceeds its declaration, and returns its outcome.
-    #[inline]
-    fn run_step(
+    #[inline(always)]
+    fn run_step<const IS_EXTERNAL: bool>(
         &self,
         step: &Step,
         context: &mut SlotContext<'_, E::Account>,
         outbox: &mut Outbox,
     ) -> u8 {
         let (previous_account, start) = (context.account.clone(), outbox.bytes.len());
-        context.remaining_work = Some(step.work.into());
         outbox.start_message(step.lt, step.max_emitted);
-        let outcome = match step.source {
-            Source::External(index) => {
-                self.run_external(&self.externals[index as usize], context, outbox)
-            }
-            Source::Internal {
-                segment,
-                slice,
-                index,
-            } => {
-                let payload = self.schedule.get_message(segment, slice, index).payload;
-                self.executor.execute_internal(context, payload, outbox)
-            }
+        let outcome = if IS_EXTERNAL {
+            self.run_external(&self.externals[step.index as usize], context, outbox)
+        } else {
+            let payload = self.slices[step.slice as usize].get_message(step).payload;
+            self.executor.execute_internal(context, payload, outbox)
         };
         if outcome == DECLARATION_EXCEEDED
             || outbox.has_overflowed
@@ -250,7 +241,7 @@ impl<E: Executor> Execution<'_, E> {
 
     /// Leaves in `outbox` only the messages that the record stores. The others are just checked
     /// against the declaration, because the diff derives them again.
-    #[inline]
+    #[inline(always)]
     fn run_external(
         &self,
         external: &E::External,
@@ -266,6 +257,14 @@ impl<E: Executor> Execution<'_, E> {
     }
 }
 
+/// Moves the buffer of `items` if `list` is empty.
+fn append_items<T>(list: &mut Vec<T>, mut items: Vec<T>) {
+    match list.is_empty() {
+        true => *list = items,
+        false => list.append(&mut items),
+    }
+}
+
 /// Sorts the concatenated encodings of messages in `bytes`.
 fn sort_by_logical_time(bytes: &mut Vec<u8>) {
     if iterate_messages(bytes).is_sorted_by_key(|(_, message)| message.lt) {
@@ -278,11 +277,12 @@ fn sort_by_logical_time(bytes: &mut Vec<u8>) {
 }
 
 impl TaskEffects {
-    #[inline]
-    fn add_charge(&mut self, step: &Step, charge: Charge) {
-        self.fees = self.fees.saturating_add(charge.fee);
-        if let Source::External(_) = step.source {
-            self.charges.push(charge);
+    /// Counts the edges of a slot of `from`, of whose `step_count` messages `bounce_count` were its own bounces.
+    #[cold]
+    fn end_slot(&mut self, from: Address, step_count: usize, bounce_count: u64) {
+        self.count_edges(from);
+        if 2 * bounce_count > step_count as u64 {
+            (self.edge_counts).push((ForwardingEdge { from, to: from }, bounce_count));
         }
     }
 
@@ -309,18 +309,13 @@ impl TaskEffects {
 
 /// Splits a group into tasks of about equal declared work. A heavier slot is a task of its own.
 fn split_group<'a, A>(
-    mut slots: &'a [Slot],
+    mut slots: &[Slot],
     accounts: &'a mut [Option<A>],
     outcomes: &'a mut [u8],
     thread_count: usize,
 ) -> Vec<Task<'a, A>> {
-    let max_task_work = match thread_count {
-        1 => u64::MAX,
-        _ => {
-            slots.iter().map(|slot| slot.work).sum::<u64>()
-                / (thread_count as u64 * TASKS_PER_THREAD)
-        }
-    };
+    let max_task_work =
+        slots.iter().map(|slot| slot.work).sum::<u64>() / (thread_count as u64 * TASKS_PER_THREAD);
     let mut accounts = &mut accounts[slots[0].account as usize..];
     let mut outcomes = &mut outcomes[slots[0].steps.start as usize..];
     let mut tasks = Vec::new();
@@ -341,7 +336,8 @@ fn split_group<'a, A>(
         (task_accounts, accounts) = mem::take(&mut accounts).split_at_mut(account_count);
         (task_outcomes, outcomes) = mem::take(&mut outcomes).split_at_mut(step_count);
         tasks.push(Task {
-            slots: task_slots,
+            first_step: first.steps.start,
+            first_account: first.account,
             work,
             accounts: task_accounts,
             outcomes: task_outcomes,

@@ -6,6 +6,8 @@ use rubicon_types::{
     AccountState, Address, Charge, Hash, MAX_PAYLOAD_BYTES, Message, ShardId, SizeBounds,
 };
 
+use crate::diff::Buckets;
+
 /// The outcome of a message that exceeded its declared [`Cost`] or [`MAX_PAYLOAD_BYTES`]. Such a
 /// message has no effect: its account is restored, and its fee and emissions are dropped. An
 /// executor can also return this code to undo a message.
@@ -156,12 +158,13 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
         address: &'a Address,
         account: &'a mut Option<A>,
         block: &'a BlockContext,
+        work: u64,
     ) -> Self {
         Self {
             address,
             account,
             block,
-            remaining_work: Some(0),
+            remaining_work: Some(work),
             charge: Charge::default(),
             has_ended_forwarding: false,
             bounce_count: 0,
@@ -239,7 +242,7 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
         self.has_ended_forwarding = true;
     }
 
-    /// Reports that the running message returns one that an external of this account emitted. While
+    /// Reports that the running internal message returns one that an external of this account emitted. While
     /// most of a congested account's messages do, its externals are throttled. It changes the header.
     pub fn record_bounce(&mut self) {
         self.bounce_count += 1;
@@ -264,6 +267,8 @@ pub struct Outbox {
     pub(crate) has_overflowed: bool,
     /// Whether messages are only checked against the declaration, and not kept.
     is_discarding: bool,
+    /// If present, they take the messages in place of `bytes`.
+    pub(crate) buckets: Option<Buckets>,
     last_lt: u64,
     /// The messages that the running one may still emit.
     pub(crate) remaining_count: u8,
@@ -296,7 +301,7 @@ impl Outbox {
 
     /// Counts the messages that `emit` sends against the declaration, without keeping them. Returns
     /// whether there were any.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn count_messages(&mut self, emit: impl FnOnce(&mut Self)) -> bool {
         let remaining_count = self.remaining_count;
         self.is_discarding = true;
@@ -326,12 +331,15 @@ impl Outbox {
             return;
         }
         self.last_lt = self.last_lt.wrapping_add(1);
-        Message {
+        let message = Message {
             destination,
             lt: self.last_lt,
             payload,
+        };
+        match &mut self.buckets {
+            Some(buckets) => buckets.push_message(message),
+            None => message.write_to(&mut self.bytes),
         }
-        .write_to(&mut self.bytes);
     }
 
     /// Like [`send`](Self::send), and reports a forwarding edge, so that back-pressure on

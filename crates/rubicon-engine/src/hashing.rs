@@ -15,7 +15,23 @@ pub(crate) struct StreamHasher {
 impl StreamHasher {
     const FLUSH_BYTES: usize = 32 << 10;
 
-    #[inline]
+    /// Creates a hasher whose buffer need not grow for about `expected_bytes`.
+    pub fn with_capacity(expected_bytes: usize) -> Self {
+        Self {
+            hasher: blake3::Hasher::new(),
+            buffer: Vec::with_capacity(expected_bytes.min(Self::FLUSH_BYTES + 512)),
+        }
+    }
+
+    /// Writes `byte` if `condition` holds, without a branch.
+    #[inline(always)]
+    pub fn write_if(&mut self, byte: u8, condition: bool) {
+        let length = self.buffer.len() + usize::from(condition);
+        self.buffer.push(byte);
+        self.buffer.truncate(length);
+    }
+
+    #[inline(always)]
     pub fn write(&mut self, bytes: &[u8]) {
         self.buffer.extend_from_slice(bytes);
         if self.buffer.len() >= Self::FLUSH_BYTES {

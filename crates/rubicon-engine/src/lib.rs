@@ -18,6 +18,7 @@ mod engine;
 mod error;
 mod execution;
 mod executor;
+mod externals;
 mod hashing;
 mod planner;
 mod prefetch;
@@ -39,6 +40,7 @@ pub use conversion::OldTip;
 pub use engine::{BlockPlan, Engine};
 pub use error::{BlockError, BuildError, DamagedAddresses, MissingInput, PlanError, SnapshotError};
 pub use executor::{Cost, DECLARATION_EXCEEDED, Executor, Outbox, SlotContext, derive_size_bounds};
+pub use externals::{ExternalBatch, ExternalList};
 pub use queue::{InboundQueue, InboundSlice, Segment, SliceContent};
 pub use record::decode_record_header;
 pub use rubicon_types::{

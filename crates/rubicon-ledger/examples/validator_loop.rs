@@ -10,7 +10,7 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use rubicon_engine::{InboundQueue, InboundSlice, QueueInputs, Segment};
+use rubicon_engine::{ExternalBatch, InboundQueue, InboundSlice, QueueInputs, Segment};
 use rubicon_ledger::{
     Account, Action, ActionKind, HoldTerms, OpeningRule, PaymentContent, Payments, PaymentsBlock,
     PaymentsEngine, PaymentsState, Recipient, SignedPayment, decode_payments, find_public_key,
@@ -49,7 +49,9 @@ impl Traffic {
         rank.round() as usize * 1_000_003 % count
     }
 
-    fn create_batch(&mut self, shard: usize) -> Bytes {
+    /// Returns the payments, and the index of each sender.
+    fn create_batch(&mut self, shard: usize) -> (Bytes, Vec<u32>) {
+        let mut senders = Vec::new();
         let (shard_count, account_count) = (self.addresses.len(), self.addresses[0].len());
         let mut batch = Vec::with_capacity(157 * PIECE_PAYMENT_COUNT);
         for _ in 0..PIECE_PAYMENT_COUNT {
@@ -60,6 +62,8 @@ impl Traffic {
                 false => self.addresses[recipient % shard_count][recipient / shard_count],
             };
             self.sequence += 1;
+            // A capture runs on another account than the drawn one.
+            senders.extend(self.captures.is_none().then_some(sender as u32));
             if let Some(captures) = &mut self.captures {
                 let payer = self.addresses[shard][sender];
                 let payment =
@@ -80,7 +84,7 @@ impl Traffic {
             batch.extend(self.random.random_range(1..100_000u64).to_le_bytes());
             batch.extend([0; 64]);
         }
-        batch.into()
+        (batch.into(), senders)
     }
 }
 
@@ -131,7 +135,7 @@ fn create_card_payment(
 struct Replica {
     engine: PaymentsEngine,
     state: PaymentsState,
-    pieces: Vec<Vec<SignedPayment>>,
+    pieces: Vec<ExternalBatch<SignedPayment>>,
     block: Option<PaymentsBlock>,
 }
 
@@ -164,7 +168,7 @@ fn create_queue(replicas: &[Replica], destination: ShardId, master_height: u64) 
 
 /// Returns the seconds of each of [`STEPS`].
 #[inline(never)]
-fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f64; 5] {
+fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<(Bytes, Vec<u32>)>>, tick: u64) -> [f64; 5] {
     let [
         mut decode_s,
         mut externals_s,
@@ -193,8 +197,11 @@ fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f
             );
         }
         run_step(replicas, &mut decode_s, |shard, replica| {
-            let payments = decode_payments(&Hash::ZERO, batches[shard].clone());
-            replica.pieces.push(payments.expect("the batch is valid"));
+            let (bytes, mut senders) = (batches[shard].0.clone(), batches[shard].1.iter().copied());
+            let payments = decode_payments(&Hash::ZERO, bytes).expect("the batch is valid");
+            (replica.pieces).push(ExternalBatch::with_sender_indexes(payments, |_| {
+                senders.next()
+            }));
         });
         run_step(
             replicas,
@@ -206,8 +213,7 @@ fn run_tick(replicas: &mut [Replica], batches: Vec<Vec<Bytes>>, tick: u64) -> [f
                  pieces,
                  ..
              }| {
-                (engine.add_externals(state, &pieces[piece_index], None))
-                    .expect("the block has room");
+                (engine.add_batch(state, &pieces[piece_index], None)).expect("the block has room");
             },
         );
     }

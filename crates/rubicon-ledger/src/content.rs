@@ -160,6 +160,7 @@ pub(crate) fn count_optional_bytes(flags: u8) -> usize {
 }
 
 /// Reads a payment's content, and returns its signers.
+#[inline]
 pub(crate) fn validate_content<'a>(
     reader: &mut ByteReader<'a>,
 ) -> Result<&'a [[u8; 32]], DecodeError> {

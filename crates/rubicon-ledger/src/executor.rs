@@ -97,7 +97,7 @@ impl Payments {
     }
 
     /// Whether `fee`, which is `None` above 64 bits, exceeds the signed or implicit maximum of `payment`.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn exceeds_max_fee(&self, payment: &SignedPayment, fee: Option<u64>) -> bool {
         match payment.max_fee() {
             Some(max_fee) => fee.is_none_or(|fee| fee > max_fee),
@@ -118,7 +118,7 @@ impl Payments {
     }
 
     /// The fee of `payment`, or `None` if it exceeds 64 bits.
-    #[inline]
+    #[inline(always)]
     pub fn compute_fee(&self, payment: &SignedPayment) -> Option<u64> {
         if self.find_issuer(payment).is_some() && payment.changes_supply() {
             return Some(0);
@@ -132,7 +132,7 @@ impl Payments {
             .filter(|issuer| issuer.address == payment.sender())
     }
 
-    #[inline]
+    #[inline(always)]
     fn execute_payment(
         &self,
         slot: &mut SlotContext<'_, Account>,
@@ -255,7 +255,7 @@ impl Payments {
     }
 
     /// Whether the slot's account does not take a credit of `amount`.
-    #[inline]
+    #[inline(always)]
     fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
         let is_closed = slot.get_account().map(|account| account.is_closed());
         // Converted credits and forwarding rules of protocol version 1 can still name such an address.
@@ -268,7 +268,7 @@ impl Payments {
             })
     }
 
-    #[inline]
+    #[inline(always)]
     fn accept_transfer(
         &self,
         account: &mut Account,
@@ -353,7 +353,7 @@ impl Executor for Payments {
         *payment.id()
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_witness(payment: &SignedPayment) -> &[u8] {
         payment.signatures().as_flattened()
     }
@@ -363,7 +363,7 @@ impl Executor for Payments {
         payment.sequence()
     }
 
-    #[inline]
+    #[inline(always)]
     fn get_sequence_owner(payment: &SignedPayment) -> Address {
         payment.sequence_owner()
     }
@@ -373,7 +373,7 @@ impl Executor for Payments {
         outcome == u8::from(Outcome::Bounced)
     }
 
-    #[inline]
+    #[inline(always)]
     fn declare_external(&self, payment: &SignedPayment) -> Cost {
         let (work, credit_count) = declare_cost(payment, self.execution_rounds);
         Cost {
@@ -398,7 +398,7 @@ impl Executor for Payments {
         crate::compute_size_bounds(self.execution_rounds)
     }
 
-    #[inline]
+    #[inline(always)]
     fn execute_external(
         &self,
         slot: &mut SlotContext<'_, Account>,
@@ -414,7 +414,7 @@ impl Executor for Payments {
             .for_each(|(destination, credit)| outbox.send(destination, &credit.encode()));
     }
 
-    #[inline]
+    #[inline(always)]
     fn execute_internal(
         &self,
         slot: &mut SlotContext<'_, Account>,

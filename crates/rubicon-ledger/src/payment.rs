@@ -188,7 +188,7 @@ impl SignedPayment {
     }
 
     /// The [address](Counter::derive_address) of that counter. Only payments with equal values are ordered.
-    #[inline]
+    #[inline(always)]
     pub fn sequence_owner(&self) -> Address {
         match self.has_named_counter() {
             false => self.sender(),
@@ -370,7 +370,7 @@ pub fn decode_payments(chain_id: &Hash, bytes: Bytes) -> Result<Vec<SignedPaymen
 }
 
 /// Reads one payment, and returns its content and its whole length.
-#[inline]
+#[inline(always)]
 fn read_content<'a>(reader: &mut ByteReader<'a>) -> Result<(&'a [u8], usize), DecodeError> {
     let start = reader.remaining();
     let signers = validate_content(reader)?;

@@ -176,7 +176,7 @@ impl SignedPayment {
     }
 
     /// What the action takes from the sender's balance, or `None` if that exceeds 64 bits.
-    #[inline]
+    #[inline(always)]
     pub fn sum_debits(&self) -> Option<u64> {
         u64::try_from(-self.to_request().compute_balance_change()).ok()
     }

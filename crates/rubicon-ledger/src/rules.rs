@@ -60,7 +60,7 @@ pub fn check_recipient(address: &Address) -> Result<(), RuleError> {
 
 impl SignedPayment {
     /// Fails if the executor would give the payment [`Outcome::Invalid`](crate::Outcome::Invalid).
-    #[inline]
+    #[inline(always)]
     pub fn check_rules(&self) -> Result<(), RuleError> {
         if self.allow_gaps() && self.sequence() > MAX_GAP_SEQUENCE {
             return Err(RuleError::SequenceJump(self.sequence()));

@@ -48,7 +48,7 @@ impl Transfer {
     }
 
     /// Decodes a message payload.
-    #[inline]
+    #[inline(always)]
     pub fn decode(payload: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = ByteReader::new(payload);
         let transfer = Self {

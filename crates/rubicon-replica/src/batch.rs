@@ -7,7 +7,9 @@ use std::sync::{
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use rubicon_engine::{AccountDirectory, Application, Executor, ExternalOf, ShardState};
+use rubicon_engine::{
+    AccountDirectory, Application, Executor, ExternalBatch, ExternalOf, ShardState,
+};
 use rubicon_shard::BatchSummary;
 use rubicon_types::{Address, DecodeError, Hash};
 use tokio::sync::SetOnce;
@@ -23,7 +25,7 @@ pub(crate) struct Batch<A: Application> {
     pub bytes: Bytes,
     /// The size of the concatenated externals.
     expanded_bytes: usize,
-    pub externals: Vec<ExternalOf<A>>,
+    pub externals: ExternalBatch<ExternalOf<A>>,
     pub delivery: Delivery,
     pub has_valid_signatures: SetOnce<bool>,
     /// Set by the one job that verifies the signatures.
@@ -83,6 +85,14 @@ impl BatchCodec {
 
     /// Restores the concatenated externals of the untrusted `batch`.
     pub(crate) fn expand_batch<A: Application>(&self, batch: &Bytes) -> Result<Bytes, DecodeError> {
+        Ok(self.resolve_batch::<A>(batch)?.0)
+    }
+
+    /// Like [`Self::expand_batch`], and also returns the indexes and addresses of the accounts that `batch` names.
+    fn resolve_batch<A: Application>(
+        &self,
+        batch: &Bytes,
+    ) -> Result<(Bytes, Vec<u32>, Vec<Address>), DecodeError> {
         let check_size = |byte_count: usize, limit: usize| match byte_count <= limit {
             true => Ok(()),
             false => Err(DecodeError(format!(
@@ -97,7 +107,7 @@ impl BatchCodec {
         check_size(expanded.len(), MAX_BATCH_BYTES)?;
         // With this, `max_external_bytes` also limits what is sent and logged.
         check_size(batch.len(), expanded.len())?;
-        Ok(expanded)
+        Ok((expanded, indexes, addresses))
     }
 
     pub(crate) fn decode_batch<A: Application>(
@@ -114,7 +124,14 @@ impl BatchCodec {
         bytes: Bytes,
         delivery: Delivery,
     ) -> Result<Arc<Batch<A>>, DecodeError> {
-        let externals = A::decode_externals(&self.chain_id, self.expand_batch::<A>(&bytes)?)?;
+        let (expanded, indexes, addresses) = self.resolve_batch::<A>(&bytes)?;
+        let externals = A::decode_externals(&self.chain_id, expanded)?;
+        // The named accounts are usually the senders, in order. An index counts only for its own address.
+        let mut accounts = addresses.iter().zip(indexes).peekable();
+        let externals = ExternalBatch::with_sender_indexes(externals, |external| {
+            let sender = A::Executor::get_sender(external);
+            Some(accounts.next_if(|(address, _)| **address == sender)?.1)
+        });
         Ok(Batch::new(hash, bytes, externals, delivery))
     }
 
@@ -142,6 +159,8 @@ impl BatchCodec {
         let senders: Vec<_> = externals.iter().map(A::Executor::get_sender).collect();
         let sender_indexes = self.directory.read().find_indexes(&senders);
         let bytes = A::compress_batch(&externals, &sender_indexes);
+        let mut sender_indexes = sender_indexes.into_iter();
+        let externals = ExternalBatch::with_sender_indexes(externals, |_| sender_indexes.next()?);
         Batch::new(Hash::of(&bytes), bytes, externals, Delivery::default())
     }
 
@@ -171,9 +190,10 @@ impl<A: Application> Batch<A> {
     pub fn new(
         hash: Hash,
         bytes: Bytes,
-        externals: Vec<ExternalOf<A>>,
+        externals: impl Into<ExternalBatch<ExternalOf<A>>>,
         delivery: Delivery,
     ) -> Arc<Self> {
+        let externals = externals.into();
         Arc::new(Self {
             hash,
             bytes,

@@ -168,7 +168,7 @@ impl<A: Application> SharedChain<A> {
         for step in job.steps {
             match step {
                 BuildStep::Externals(batch) => {
-                    engine.add_externals(&mut chain.state, &batch.externals, pool)?;
+                    engine.add_batch(&mut chain.state, &batch.externals, pool)?;
                     chain.open_batches.push(batch);
                 }
                 BuildStep::Queue(announcement, queue) => {

@@ -129,7 +129,7 @@ impl<A: Application> SharedMempool<A> {
     /// Takes back the `batches` of abandoned blocks. `is_timeout` is set if the votes were missing.
     pub(crate) fn restore_batches(&self, batches: &[Arc<Batch<A>>], is_timeout: bool) {
         let (shard, (mut mempool, now)) = (&self.chain.blocks, self.lock());
-        let externals = batches.iter().flat_map(|batch| &batch.externals);
+        let externals = batches.iter().flat_map(|batch| batch.externals.iter());
         let measure_external = self.chain.create_external_meter();
         mempool.restore_externals(
             externals.map(|external| (external.clone(), measure_external(external))),

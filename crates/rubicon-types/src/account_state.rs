@@ -95,7 +95,7 @@ pub trait AccountState: AccountParts {
     }
 
     /// Appends the change from `old` to `self`, for a commit record.
-    #[inline]
+    #[inline(always)]
     fn write_change(&self, old: &Self, output: &mut Vec<u8>) {
         let ((plain, extensions), (old_plain, old_extensions)) = (self.as_parts(), old.as_parts());
         let is_sequence_changed = plain.next_sequence != old_plain.next_sequence;

@@ -2,11 +2,7 @@
 //!
 //! `hash_many` is outside the library's stable API, so tests compare it with `blake3::hash`.
 
-use blake3::{
-    CHUNK_LEN, IncrementCounter,
-    hazmat::{self, HasherExt},
-    platform::Platform,
-};
+use blake3::{CHUNK_LEN, IncrementCounter, hazmat::HasherExt, platform::Platform};
 
 use crate::Hash;
 
@@ -22,6 +18,7 @@ const BLAKE3_IV: [u32; 8] = [
 ];
 const CHUNK_START: u8 = 1;
 const CHUNK_END: u8 = 2;
+const PARENT: u8 = 4;
 const ROOT: u8 = 8;
 /// From this size, one input fills the lanes by itself.
 const LARGE_INPUT_BYTES: usize = 32 * CHUNK_LEN;
@@ -56,50 +53,67 @@ pub fn hash_blocks_into<const N: usize>(blocks: &[&[u8; N]], outputs: &mut [[u8;
 
 /// Computes `BLAKE3(input)` for each of `inputs`. It is fastest with many inputs of a few KiB.
 pub(crate) fn hash_inputs(inputs: &[&[u8]]) -> Vec<Hash> {
-    let is_batched = |input: &[u8]| (CHUNK_LEN + 1..LARGE_INPUT_BYTES).contains(&input.len());
-    let mut chunk_hashes = vec![Vec::new(); inputs.len()];
-    let mut outputs = vec![[0; 32]; inputs.len()];
-    for chunk_index in 0.. {
-        let (chunks, lists): (Vec<&[u8; CHUNK_LEN]>, Vec<_>) =
-            (inputs.iter().zip(&mut chunk_hashes))
-                .filter(|(input, _)| is_batched(input))
-                .filter_map(|(input, list)| Some((input.as_chunks().0.get(chunk_index)?, list)))
-                .unzip();
-        if chunks.is_empty() {
-            break;
+    let mut hashes = vec![Hash::ZERO; inputs.len()];
+    // For each batched input: its index, and the range of its current level in `nodes`.
+    let (mut trees, mut nodes) = (Vec::with_capacity(inputs.len()), Vec::new());
+    for (index, input) in inputs.iter().enumerate() {
+        if !(CHUNK_LEN + 1..LARGE_INPUT_BYTES).contains(&input.len()) {
+            hashes[index] = Hash::of(input);
+            continue;
+        }
+        let (start, (chunks, tail)) = (nodes.len(), input.as_chunks::<CHUNK_LEN>());
+        nodes.resize(start + chunks.len(), [0; 32]);
+        if !tail.is_empty() {
+            let mut hasher = blake3::Hasher::new();
+            hasher.set_input_offset(size_of_val(chunks) as u64);
+            nodes.push(hasher.update(tail).finalize_non_root());
+        }
+        trees.push((index, start..nodes.len()));
+    }
+
+    let (mut chunks, mut targets) = (Vec::new(), Vec::new());
+    let mut outputs = vec![[0; 32]; nodes.len()];
+    for chunk_index in 0..LARGE_INPUT_BYTES / CHUNK_LEN {
+        for (index, range) in &trees {
+            if let Some(chunk) = inputs[*index].as_chunks::<CHUNK_LEN>().0.get(chunk_index) {
+                chunks.push(chunk);
+                targets.push(range.start + chunk_index);
+            }
         }
         hash_chunks(&chunks, chunk_index, CHUNK_END, &mut outputs);
-        (lists.into_iter().zip(&outputs)).for_each(|(list, output)| list.push(*output));
+        (targets.drain(..).zip(&outputs)).for_each(|(target, output)| nodes[target] = *output);
+        chunks.clear();
     }
-    let finish = |(input, chunk_hashes): (&&[u8], _)| match is_batched(input) {
-        true => finish_input(input, chunk_hashes),
-        false => Hash::of(input),
-    };
-    inputs.iter().zip(chunk_hashes).map(finish).collect()
-}
 
-/// The hash of `input`, which is longer than one chunk, from those of its whole chunks.
-fn finish_input(input: &[u8], mut chunk_hashes: Vec<[u8; 32]>) -> Hash {
-    let offset = chunk_hashes.len() * CHUNK_LEN;
-    if offset < input.len() {
-        let mut hasher = blake3::Hasher::new();
-        hasher.set_input_offset(offset as u64);
-        chunk_hashes.push(hasher.update(&input[offset..]).finalize_non_root());
-    }
-    let [left, right] = hash_subtrees(&chunk_hashes);
-    Hash(hazmat::merge_subtrees_root(&left, &right, hazmat::Mode::Hash).into())
-}
-
-/// The two children of BLAKE3's tree over `chunk_hashes`, of which there must be at least two.
-fn hash_subtrees(chunk_hashes: &[[u8; 32]]) -> [[u8; 32]; 2] {
-    let (left, right) = chunk_hashes.split_at(chunk_hashes.len().next_power_of_two() / 2);
-    [left, right].map(|hashes| match hashes {
-        [hash] => *hash,
-        _ => {
-            let [left, right] = hash_subtrees(hashes);
-            hazmat::merge_subtrees_non_root(&left, &right, hazmat::Mode::Hash)
+    // BLAKE3's tree pairs each level from the left, and moves an odd last node up unchanged.
+    while trees.iter().any(|(_, range)| range.len() > 2) {
+        let levels = trees.iter().map(|(_, range)| &nodes[range.clone()]);
+        hash_parents(levels.filter(|level| level.len() > 2), 0, &mut outputs);
+        let mut parents = outputs.iter();
+        for (_, range) in trees.iter_mut().filter(|(_, range)| range.len() > 2) {
+            let (level, pair_count) = (&mut nodes[range.clone()], range.len() / 2);
+            level[pair_count] = level[level.len() - 1];
+            (level[..pair_count].iter_mut().zip(&mut parents))
+                .for_each(|(node, parent)| *node = *parent);
+            range.end -= pair_count;
         }
-    })
+    }
+    let levels = trees.iter().map(|(_, range)| &nodes[range.clone()]);
+    hash_parents(levels, ROOT, &mut outputs);
+    (trees.iter().zip(outputs)).for_each(|((index, _), root)| hashes[*index] = Hash(root));
+    hashes
+}
+
+/// Writes the parent of each pair of nodes in each of `levels` to `outputs`.
+fn hash_parents<'a>(
+    levels: impl Iterator<Item = &'a [[u8; 32]]>,
+    flags: u8,
+    outputs: &mut [[u8; 32]],
+) {
+    let pairs = Vec::from_iter(levels.flat_map(|level| level.as_flattened().as_chunks::<64>().0));
+    let outputs = outputs[..pairs.len()].as_flattened_mut();
+    let (counter, flags) = (IncrementCounter::No, PARENT | flags);
+    Platform::detect().hash_many(&pairs, &BLAKE3_IV, 0, counter, flags, 0, 0, outputs);
 }
 
 #[cfg(test)]

@@ -42,6 +42,7 @@ impl<'a> Message<'a> {
     /// Appends the encoding to `output`.
     #[inline(always)]
     pub fn write_to(&self, output: &mut Vec<u8>) {
+        output.reserve(Self::FRAMING_BYTES + self.payload.len());
         output.extend_from_slice(&self.destination.0);
         output.extend_from_slice(&self.lt.to_le_bytes());
         output.push(u8::try_from(self.payload.len()).expect("payload exceeds MAX_PAYLOAD_BYTES"));
@@ -99,6 +100,26 @@ impl Slice {
             offsets: offsets.into(),
             hash: None,
         })
+    }
+
+    /// Writes a slice over `buffer`. Each of `encodings` must start with a valid message, and those must be in order.
+    #[inline]
+    pub fn from_encodings<'a>(
+        mut buffer: Vec<u8>,
+        encodings: impl Iterator<Item = &'a [u8]>,
+    ) -> Self {
+        buffer.clear();
+        let append_message = |bytes: &[u8]| {
+            let offset = buffer.len() as u32;
+            let length = Message::FRAMING_BYTES + Message::from_validated(bytes).payload.len();
+            buffer.extend_from_slice(&bytes[..length]);
+            offset
+        };
+        Self {
+            offsets: encodings.map(append_message).collect(),
+            bytes: buffer.into(),
+            hash: None,
+        }
     }
 
     /// The BLAKE3 hash of the encoding.
@@ -194,23 +215,6 @@ impl SliceBuilder {
             bytes: Vec::with_capacity(message_count * Message::FRAMING_BYTES + payload_bytes),
             offsets: Vec::with_capacity(message_count),
         }
-    }
-
-    /// Starts a slice of `message_count` messages in the memory of `buffer`.
-    pub fn with_buffer(mut buffer: Vec<u8>, message_count: usize) -> Self {
-        buffer.clear();
-        Self {
-            bytes: buffer,
-            offsets: Vec::with_capacity(message_count),
-        }
-    }
-
-    /// Like [`push`](Self::push), for the valid encoding at the start of `bytes`.
-    #[inline]
-    pub fn push_encoded(&mut self, bytes: &[u8]) {
-        self.offsets.push(self.bytes.len() as u32);
-        let length = Message::FRAMING_BYTES + Message::from_validated(bytes).payload.len();
-        self.bytes.extend_from_slice(&bytes[..length]);
     }
 
     /// Appends `message`, which must follow the previous one in (destination, lt) order.

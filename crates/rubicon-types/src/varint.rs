@@ -3,7 +3,7 @@
 use crate::{ByteReader, DecodeError};
 
 /// Appends `value`, seven bits per byte, lowest first.
-#[inline]
+#[inline(always)]
 pub fn write(output: &mut Vec<u8>, mut value: u64) {
     // Lengths up to four bytes vary too much for a loop's branch to be predicted.
     if value < 1 << 28 {
@@ -70,7 +70,7 @@ pub fn apply_delta(old: u64, zigzag: u64) -> u64 {
 }
 
 /// Appends the result of [`encode_delta`].
-#[inline]
+#[inline(always)]
 pub fn write_delta(output: &mut Vec<u8>, old: u64, new: u64) {
     write(output, encode_delta(old, new));
 }

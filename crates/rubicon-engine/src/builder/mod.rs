@@ -11,11 +11,10 @@ use rubicon_types::Header;
 
 pub(crate) use self::open_block::OpenBlock;
 use crate::{
-    Block, BlockInputs, BuildError, Engine, Executor, InboundQueue, PlanError, ShardState,
-    SlotPool,
+    Block, BlockInputs, BuildError, Engine, Executor, ExternalBatch, InboundQueue, PlanError,
+    ShardState, SlotPool,
     error::{check_limit, check_minimum},
-    planner::{PlanInputs, plan_externals, plan_queue},
-    prefetch::{BATCH_LENGTH, prefetch_start},
+    planner::{ExternalsPlan, PlanInputs, plan_externals, plan_queue},
 };
 
 /// The inputs that select a block's internal messages.
@@ -55,7 +54,7 @@ pub struct BuildStatus {
 impl<E: Executor> Engine<E> {
     /// Opens the block after the tip of `state`, in place of any that is open.
     ///
-    /// Then call [`add_externals`](Self::add_externals) any number of times, with one
+    /// Then call [`add_batch`](Self::add_batch) any number of times, with one
     /// [`add_queue`](Self::add_queue) before, between or after those calls. End with
     /// [`finish_block`](Self::finish_block) or [`ShardState::abort_block`]. A call that fails
     /// changes nothing, and can be repeated.
@@ -93,27 +92,38 @@ impl<E: Executor> Engine<E> {
             header,
             status,
             self.shard_count,
-            parent.external_count as usize,
+            parent,
+            state.get_slice_sizes(),
         );
         state.replace_open_block(block);
         Ok(())
     }
 
-    /// Executes the next `externals` of the open block. Their signatures are not verified.
-    ///
-    /// # Errors
-    ///
-    /// Fails if the block's externals would exceed a limit.
+    /// Like [`add_batch`](Self::add_batch), for a copy of `externals`.
     pub fn add_externals(
         &self,
         state: &mut ShardState<E>,
         externals: &[E::External],
         pool: Option<&SlotPool>,
     ) -> Result<(), BuildError> {
+        self.add_batch(state, &externals.to_vec().into(), pool)
+    }
+
+    /// Executes the next externals of the open block. Their signatures are not verified.
+    ///
+    /// # Errors
+    ///
+    /// Fails if the block's externals would exceed a limit.
+    pub fn add_batch(
+        &self,
+        state: &mut ShardState<E>,
+        batch: &ExternalBatch<E::External>,
+        pool: Option<&SlotPool>,
+    ) -> Result<(), BuildError> {
         let (block, accounts) = state.require_open_block_mut()?;
-        block.status = self.count_externals(block.status, externals)?;
-        let schedule = plan_externals(&self.executor, &self.limits, externals, block.header.end_lt);
-        block.add_piece(self, accounts, &schedule, externals, pool);
+        let plan = plan_externals(&self.executor, batch, block.header.end_lt);
+        block.status = self.count_externals(block.status, &plan)?;
+        block.add_batch(self, accounts, plan.schedule, batch, pool);
         Ok(())
     }
 
@@ -165,8 +175,7 @@ impl<E: Executor> Engine<E> {
         block.header.master_ref = inputs.master_ref;
         block.header.inbound_work_budget = inputs.work_budget.min(self.limits.max_block_work);
         block.status = status;
-        block.add_piece(self, accounts, &plan.schedule, &[], pool);
-        block.record_queue_plan(plan);
+        block.add_queue(self, accounts, plan, pool);
         Ok(())
     }
 
@@ -223,21 +232,15 @@ impl<E: Executor> Engine<E> {
         work_budget.min(self.limits.max_block_work.saturating_sub(external_work))
     }
 
-    /// Adds `externals` to the totals in `status`, and checks these against the limits.
+    /// Adds the externals of `plan` to the totals in `status`, and checks these against the limits.
     fn count_externals(
         &self,
         mut status: BuildStatus,
-        externals: &[E::External],
+        plan: &ExternalsPlan,
     ) -> Result<BuildStatus, BuildError> {
-        let (limits, mut work) = (&self.limits, 0u64);
-        for (index, external) in externals.iter().enumerate() {
-            externals
-                .get(index + BATCH_LENGTH)
-                .inspect(|upcoming| prefetch_start(upcoming.as_ref()));
-            work = work.saturating_add(self.executor.declare_external(external).work);
-            status.external_bytes += external.as_ref().len() as u64;
-        }
-        status.external_count += externals.len() as u32;
+        let (limits, work) = (&self.limits, plan.work);
+        status.external_bytes += plan.byte_count;
+        status.external_count += plan.schedule.steps.len() as u32;
         status.external_work = status.external_work.saturating_add(work);
         let (total_work, total_bytes) = (status.external_work, status.external_bytes);
         check_limit("max_external_work", total_work, limits.max_external_work)?;

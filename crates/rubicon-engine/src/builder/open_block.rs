@@ -5,15 +5,15 @@ use rubicon_types::{
 };
 
 use crate::{
-    Block, BuildStatus, Engine, Executor, SlotPool,
+    Block, BuildStatus, Engine, Executor, ExternalBatch, ExternalList, SlotPool,
     block::{OutcomeLeaves, hash_externals},
     diff::DiffBuilder,
     execution::{EdgeCounts, Effects, Execution},
     executor::BlockContext,
     hashing::{ListRootHasher, StreamHasher},
-    planner::{QueuePlan, Schedule, Source},
+    planner::{PlannedSlice, QueuePlan, Schedule},
     record::{Results, encode_record},
-    state::OpenAccounts,
+    state::{LoadedAccounts, NO_INDEX, OpenAccounts},
     workers::Workers,
 };
 
@@ -29,7 +29,7 @@ pub(crate) struct OpenBlock<E: Executor> {
     pub header: Header,
     pub status: BuildStatus,
     position: ProcessingPosition,
-    externals: Vec<E::External>,
+    externals: ExternalList<E::External>,
     /// The externals plus the most messages that they can emit.
     item_count: usize,
     results: Results,
@@ -39,26 +39,30 @@ pub(crate) struct OpenBlock<E: Executor> {
     edge_counts: EdgeCounts,
     diff: DiffBuilder,
     externals_hasher: StreamHasher,
+    /// Set with the queue.
     groups_hasher: StreamHasher,
     outcomes_hasher: ListRootHasher,
 }
 
 impl<E: Executor> OpenBlock<E> {
-    /// Reserves space for about `expected_count` externals, so that later pieces move no earlier one.
+    /// Reserves space for a block like `parent`, whose slices had `slice_sizes`, so that later pieces move no earlier one.
     pub fn new(
         header: Header,
         status: BuildStatus,
         shard_count: u8,
-        expected_count: usize,
+        parent: &Header,
+        slice_sizes: &[usize],
     ) -> Self {
+        let expected_count = parent.external_count as usize;
         let capacity = expected_count + expected_count / 8;
         Self {
             header,
             status,
             position: ProcessingPosition::default(),
-            externals: Vec::with_capacity(capacity),
+            externals: ExternalList::default(),
             item_count: 0,
             results: Results {
+                external_outcomes: Vec::with_capacity(capacity),
                 external_lts: Vec::with_capacity(capacity),
                 charges: Vec::with_capacity(capacity),
                 ..Results::default()
@@ -66,107 +70,146 @@ impl<E: Executor> OpenBlock<E> {
             emitted: Vec::new(),
             bounces: Vec::new(),
             edge_counts: EdgeCounts::default(),
-            diff: DiffBuilder::new(shard_count, expected_count),
-            externals_hasher: StreamHasher::default(),
+            diff: DiffBuilder::new(shard_count, expected_count, slice_sizes),
+            externals_hasher: StreamHasher::with_capacity(64 * capacity),
             groups_hasher: StreamHasher::default(),
             outcomes_hasher: ListRootHasher::default(),
         }
     }
 
-    /// Runs `schedule`, whose steps index `externals`, and stores and hashes its results.
-    pub fn add_piece(
+    /// Runs the unpacked `schedule` of `batch`, and stores and hashes its results.
+    pub fn add_batch(
         &mut self,
         engine: &Engine<E>,
         mut accounts: OpenAccounts<'_, E::Account>,
-        schedule: &Schedule,
-        externals: &[E::External],
+        mut schedule: Schedule,
+        batch: &ExternalBatch<E::External>,
         pool: Option<&SlotPool>,
     ) {
-        if schedule.steps.is_empty() {
+        if batch.is_empty() {
             return;
         }
-        let execution = Execution {
-            executor: &engine.executor,
-            schedule,
-            externals,
-            block: BlockContext {
-                epoch: self.header.epoch,
-                chain_time_ms: self.header.chain_time_ms,
-                parent_account_count: self.header.account_count,
-                parent_total_fees: self.header.total_fees,
-                shard: self.header.shard,
-            },
-        };
-        let is_costly =
-            schedule.sum_work_beyond(engine.limits.message_overhead_work) >= MIN_PARALLEL_WORK;
-        let mut loaded = accounts.load_accounts(&schedule.accounts);
-        let effects = execution.run(&mut loaded.accounts, Workers::new(pool, is_costly));
-        self.record_effects(schedule, &effects);
-        self.status.opening_work +=
-            effects.missing_account_count * engine.executor.declare_opening_work();
+        let mut known_indexes = vec![NO_INDEX; schedule.accounts.len()];
+        for (step, &index) in schedule.steps.iter().zip(batch.get_sender_indexes()) {
+            known_indexes[step.account as usize] = index;
+        }
+        let workers = choose_workers(engine, &schedule, pool);
+        if workers.thread_count() > 1 {
+            schedule = schedule.pack_externals(&engine.limits);
+        }
+        let mut loaded = accounts.load_accounts(&schedule.accounts, known_indexes);
+        let effects = self.run_schedule(engine, (&schedule, batch, &[]), &mut loaded, workers);
 
-        let item_count = externals.len() + schedule.external_emission_count;
+        let (results, first_index) = (&mut self.results, self.externals.len());
+        let (external_count, mut item_count) = (first_index + batch.len(), batch.len());
+        results.external_outcomes.resize(external_count, 0);
+        results.external_lts.resize(external_count, 0);
+        results.charges.resize(external_count, Charge::default());
+        for ((step, &outcome), &charge) in
+            (schedule.steps.iter().zip(&effects.outcomes)).zip(&effects.charges)
+        {
+            let index = first_index + step.index as usize;
+            results.external_outcomes[index] = outcome;
+            results.external_lts[index] = step.lt;
+            results.charges[index] = charge;
+            item_count += usize::from(step.max_emitted);
+        }
         self.item_count += item_count;
         Workers::new(pool, item_count >= MIN_PARALLEL_ITEMS).join(
             || accounts.store_accounts(&schedule.accounts, loaded, &effects.created_accounts),
-            || self.record_externals(&engine.executor, externals),
+            || self.record_externals(&engine.executor, batch),
         );
     }
 
-    /// Keeps what the header says about the queue.
-    pub fn record_queue_plan(&mut self, plan: QueuePlan) {
-        (plan.schedule).hash_groups(&mut self.groups_hasher);
+    /// Runs `plan`, stores its results, and keeps what the header says about the queue.
+    pub fn add_queue(
+        &mut self,
+        engine: &Engine<E>,
+        mut accounts: OpenAccounts<'_, E::Account>,
+        plan: QueuePlan,
+        pool: Option<&SlotPool>,
+    ) {
+        let schedule = &plan.schedule;
+        self.groups_hasher = StreamHasher::with_capacity(32 * schedule.steps.len());
+        schedule.hash_groups(&mut self.groups_hasher);
+        if !schedule.steps.is_empty() {
+            let (slices, workers) = (
+                schedule.list_slices(),
+                choose_workers(engine, schedule, pool),
+            );
+            let unknown_indexes = vec![NO_INDEX; schedule.accounts.len()];
+            let mut loaded = accounts.load_accounts(&schedule.accounts, unknown_indexes);
+            let effects = self.run_schedule(engine, (schedule, &[], &slices), &mut loaded, workers);
+            accounts.store_accounts(&schedule.accounts, loaded, &effects.created_accounts);
+            self.record_internal_outcomes(schedule, &slices, &effects.outcomes);
+        }
         self.header.internal_count = plan.internal_count;
         self.header.position_hash = plan.position.hash();
         (self.header.progress, self.position) = (plan.progress, plan.position);
     }
 
-    /// Appends the `effects` of `schedule` to the results, in the record's order.
-    fn record_effects(&mut self, schedule: &Schedule, effects: &Effects) {
-        let (header, results) = (&mut self.header, &mut self.results);
-        let first_index = self.externals.len();
-        let external_count = first_index + effects.charges.len();
-        results.external_outcomes.resize(external_count, 0);
-        results.external_lts.resize(external_count, 0);
-        results.charges.resize(external_count, Charge::default());
-        let mut charges = effects.charges.iter();
-        for (step, &outcome) in schedule.steps.iter().zip(&effects.outcomes) {
-            match step.source {
-                Source::External(index) => {
-                    let index = first_index + index as usize;
-                    results.external_outcomes[index] = outcome;
-                    results.external_lts[index] = step.lt;
-                    results.charges[index] = *charges.next().expect("each external has a charge");
-                }
-                Source::Internal {
-                    segment,
-                    slice,
-                    index,
-                } => {
-                    match results.internal_outcomes.last_mut() {
-                        Some((last, run_length)) if *last == outcome => *run_length += 1,
-                        _ => results.internal_outcomes.push((outcome, 1)),
-                    }
-                    if E::is_bounce(outcome) {
-                        let key = schedule.get_key(segment, slice, index);
-                        self.bounces.push(Bounce {
-                            source_shard: key.source_shard,
-                            lt: schedule.get_message(segment, slice, index).lt,
-                        });
-                        header.last_bounce_master_height =
-                            key.master_height.max(header.last_bounce_master_height);
-                    }
-                }
-            }
-        }
+    /// Runs `schedule`, whose steps name `externals` or else `slices`, and records the effects that both kinds have.
+    fn run_schedule(
+        &mut self,
+        engine: &Engine<E>,
+        (schedule, externals, slices): (&Schedule, &[E::External], &[PlannedSlice<'_>]),
+        loaded: &mut LoadedAccounts<E::Account>,
+        workers: Workers<'_>,
+    ) -> Effects {
+        let header = &mut self.header;
+        let execution = Execution {
+            executor: &engine.executor,
+            schedule,
+            externals,
+            slices,
+            block: BlockContext {
+                epoch: header.epoch,
+                chain_time_ms: header.chain_time_ms,
+                parent_account_count: header.account_count,
+                parent_total_fees: header.total_fees,
+                shard: header.shard,
+            },
+        };
+        let effects = execution.run(&mut loaded.accounts, workers);
         header.end_lt = schedule.end_lt;
         header.fees = header.fees.saturating_add(effects.fees);
         self.emitted.extend_from_slice(&effects.emitted);
         self.edge_counts.add_counts(&effects.edge_counts);
+        self.status.opening_work +=
+            effects.missing_account_count * engine.executor.declare_opening_work();
+        effects
+    }
+
+    /// Keeps the `outcomes` of the queue's `schedule`, and its bounces.
+    fn record_internal_outcomes(
+        &mut self,
+        schedule: &Schedule,
+        slices: &[PlannedSlice<'_>],
+        outcomes: &[u8],
+    ) {
+        let mut steps = &schedule.steps[..];
+        for run in outcomes.chunk_by(|left, right| left == right) {
+            (self.results.internal_outcomes).push((run[0], run.len() as u32));
+            let run_steps = steps
+                .split_off(..run.len())
+                .expect("each step has an outcome");
+            for step in run_steps.iter().take_while(|_| E::is_bounce(run[0])) {
+                let slice = &slices[step.slice as usize];
+                let (key, last_height) = (
+                    slice.get_key(step),
+                    &mut self.header.last_bounce_master_height,
+                );
+                self.bounces.push(Bounce {
+                    source_shard: key.source_shard,
+                    lt: slice.get_message(step).lt,
+                });
+                *last_height = key.master_height.max(*last_height);
+            }
+        }
     }
 
     /// Appends and hashes `externals`, whose results are the last ones recorded.
-    fn record_externals(&mut self, executor: &E, externals: &[E::External]) {
+    fn record_externals(&mut self, executor: &E, externals: &ExternalBatch<E::External>) {
         let first_index = self.externals.len();
         let leaves = OutcomeLeaves::<E> {
             externals,
@@ -179,7 +222,7 @@ impl<E: Executor> OpenBlock<E> {
         self.diff
             .add_externals(executor, externals, leaves.outcomes, leaves.lts);
         hash_externals::<E>(&mut self.externals_hasher, externals);
-        self.externals.extend_from_slice(externals);
+        self.externals.push_batch(externals.clone());
     }
 
     /// Computes what needs every message: the slices, the tops of the trees, and the record.
@@ -219,4 +262,17 @@ impl<E: Executor> OpenBlock<E> {
             diff,
         }
     }
+}
+
+/// The threads that run the slots of `schedule`.
+fn choose_workers<'a>(
+    engine: &Engine<impl Executor>,
+    schedule: &Schedule,
+    pool: Option<&'a SlotPool>,
+) -> Workers<'a> {
+    let overhead_work = engine.limits.message_overhead_work;
+    Workers::new(
+        pool,
+        pool.is_some() && schedule.sum_work_beyond(overhead_work) >= MIN_PARALLEL_WORK,
+    )
 }

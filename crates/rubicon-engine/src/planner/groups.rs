@@ -2,31 +2,40 @@
 
 use std::{ops::Range, sync::Arc};
 
-use rubicon_types::{Address, Hash, Limits, Message, QueueKey, Slice};
+use rubicon_types::{Address, Hash, Limits, Message, QueueKey};
 
-use super::buffers::BufferedMessage;
-use crate::{InboundSlice, Segment, hashing::StreamHasher};
-
-/// Where a planned message is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Source {
-    /// At this index of the schedule's externals.
-    External(u32),
-    /// At `index` of a `slice` of one of the schedule's segments.
-    Internal {
-        segment: u32,
-        slice: u32,
-        index: u32,
-    },
-}
+use crate::{Cost, InboundSlice, Segment, hashing::StreamHasher};
 
 /// One planned message.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Step {
-    pub source: Source,
     pub lt: u64,
+    /// The index in [`Schedule::accounts`].
+    pub account: u32,
     pub work: u32,
+    /// The index among the schedule's externals, or in the message's slice.
+    pub index: u32,
+    /// For an internal message: the index in [`Schedule::list_slices`], and its offset in that slice.
+    pub slice: u32,
+    pub offset: u32,
     pub max_emitted: u8,
+    pub is_slot_end: bool,
+}
+
+impl Step {
+    #[inline(always)]
+    pub(super) fn new(account: u32, index: u32, cost: Cost) -> Self {
+        Self {
+            lt: 0,
+            account,
+            work: u32::try_from(cost.work).unwrap_or(u32::MAX),
+            index,
+            slice: 0,
+            offset: 0,
+            max_emitted: cost.max_emitted,
+            is_slot_end: false,
+        }
+    }
 }
 
 /// Consecutive steps of one account.
@@ -38,36 +47,60 @@ pub(crate) struct Slot {
     pub work: u64,
 }
 
-/// Messages packed into groups: those of the queue, or consecutive externals.
+/// The messages of the queue, or consecutive externals. Each account's are in their order of execution.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Schedule {
     /// An exclusive upper bound on the logical times.
     pub end_lt: u64,
-    /// The most messages that the externals can emit.
-    pub external_emission_count: usize,
     pub accounts: Vec<Address>,
     pub steps: Vec<Step>,
+    /// Empty until the steps are packed.
     slots: Vec<Slot>,
     group_ends: Vec<usize>,
     segments: Vec<(u64, Arc<Segment>)>,
 }
 
+/// A slice of one of a schedule's segments.
+#[derive(Clone, Copy)]
+pub(crate) struct PlannedSlice<'a> {
+    master_height: u64,
+    inbound: &'a InboundSlice,
+    /// Empty if it is not in memory. No step then names the slice.
+    bytes: &'a [u8],
+}
+
+impl<'a> PlannedSlice<'a> {
+    /// The encoding from the message of `step` on.
+    #[inline(always)]
+    pub fn get_bytes_from(&self, step: &Step) -> &'a [u8] {
+        &self.bytes[step.offset as usize..]
+    }
+
+    #[inline(always)]
+    pub fn get_message(&self, step: &Step) -> Message<'a> {
+        Message::from_validated(self.get_bytes_from(step))
+    }
+
+    #[inline]
+    pub fn get_key(&self, step: &Step) -> QueueKey {
+        self.inbound
+            .get_key(self.master_height, step.index as usize)
+    }
+}
+
 /// The logical time after a message at `lt` and its emissions.
 #[inline]
-fn get_next_lt(lt: u64, max_emitted: u8) -> u64 {
+pub(super) fn get_next_lt(lt: u64, max_emitted: u8) -> u64 {
     lt.saturating_add(1 + u64::from(max_emitted))
 }
 
 /// A stable counting sort. Returns the indexes of `messages` by buffer, and each non-empty
 /// buffer's range in that order.
-fn sort_by_buffer(
-    messages: &[BufferedMessage],
-    buffer_count: usize,
-) -> (Vec<u32>, Vec<Range<u32>>) {
+fn sort_by_buffer(messages: &[Step], buffer_count: usize) -> (Vec<u32>, Vec<Range<u32>>) {
     let mut ranges = vec![0..0; buffer_count];
     messages
         .iter()
-        .for_each(|message| ranges[message.buffer as usize].end += 1);
+        .for_each(|message| ranges[message.account as usize].end += 1);
     let mut start = 0;
     for range in &mut ranges {
         let count = range.end;
@@ -76,7 +109,7 @@ fn sort_by_buffer(
     }
     let mut order = vec![0; messages.len()];
     for (index, message) in (0..).zip(messages) {
-        let range = &mut ranges[message.buffer as usize];
+        let range = &mut ranges[message.account as usize];
         order[range.end as usize] = index;
         range.end += 1;
     }
@@ -85,109 +118,89 @@ fn sort_by_buffer(
 }
 
 impl Schedule {
-    /// Packs `messages`, which name the buffers of `accounts`. Their logical times follow the slots.
-    pub(super) fn pack(
-        accounts: Vec<Address>,
-        messages: &[BufferedMessage],
-        segments: Vec<(u64, Arc<Segment>)>,
-        start_lt: u64,
-        limits: &Limits,
-    ) -> Self {
-        let external_emission_count = (messages.iter().rev())
-            .take_while(|message| matches!(message.source, Source::External(_)))
-            .map(|external| usize::from(external.max_emitted))
-            .sum();
-        let (order, buffers) = sort_by_buffer(messages, accounts.len());
-        let mut schedule = Self {
-            end_lt: start_lt,
-            external_emission_count,
-            steps: Vec::with_capacity(messages.len()),
-            slots: Vec::with_capacity(accounts.len()),
-            group_ends: Vec::new(),
+    /// The unpacked `steps`, which name the buffers of `accounts`.
+    pub(super) fn new(accounts: Vec<Address>, steps: Vec<Step>, end_lt: u64) -> Self {
+        Self {
+            end_lt,
             accounts,
-            segments,
-        };
-        schedule.fill_groups(messages, &order, buffers, limits);
-        schedule
+            steps,
+            ..Self::default()
+        }
     }
 
-    /// Gives the schedule's `externals` their logical times in input order.
-    pub(super) fn assign_times_in_input_order(
-        &mut self,
-        externals: &[BufferedMessage],
-        start_lt: u64,
-    ) {
-        let mut next_lt = start_lt;
-        let take_lt = |external: &BufferedMessage| {
-            let lt = next_lt;
-            next_lt = get_next_lt(lt, external.max_emitted);
+    /// Packs externals, which keep their logical times.
+    pub fn pack_externals(mut self, limits: &Limits) -> Self {
+        self.fill_groups(limits, |step| step.lt);
+        self
+    }
+
+    /// Packs the messages of `segments`. Their logical times follow the slots, from `end_lt` on.
+    pub(super) fn pack_queue(
+        mut self,
+        segments: Vec<(u64, Arc<Segment>)>,
+        limits: &Limits,
+    ) -> Self {
+        let mut end_lt = self.end_lt;
+        self.fill_groups(limits, |step| {
+            let lt = end_lt;
+            end_lt = get_next_lt(lt, step.max_emitted);
             lt
-        };
-        let lts: Vec<u64> = externals.iter().map(take_lt).collect();
-        for step in &mut self.steps {
-            if let Source::External(index) = step.source {
-                step.lt = lts[index as usize];
-            }
+        });
+        Self {
+            end_lt,
+            segments,
+            ..self
         }
     }
 
     /// Takes one slot from every buffer in turn until all are empty. A turn starts a new group.
-    fn fill_groups(
-        &mut self,
-        messages: &[BufferedMessage],
-        order: &[u32],
-        mut buffers: Vec<Range<u32>>,
-        limits: &Limits,
-    ) {
+    #[inline]
+    fn fill_groups(&mut self, limits: &Limits, mut take_lt: impl FnMut(&Step) -> u64) {
+        let messages = std::mem::take(&mut self.steps);
+        let (order, mut buffers) = sort_by_buffer(&messages, self.accounts.len());
         let get_message = |index: u32| &messages[order[index as usize] as usize];
+        let max_slot_work = limits.max_slot_work.max(1);
+        let (mut steps, mut slots) = (
+            Vec::with_capacity(messages.len()),
+            Vec::with_capacity(buffers.len()),
+        );
         while !buffers.is_empty() {
             for group in buffers.chunks_mut(limits.max_group_slots.max(1) as usize) {
                 for buffer in group {
-                    let account = get_message(buffer.start).buffer;
-                    let first_step = self.steps.len() as u32;
-                    let mut work = 0;
-                    while work < limits.max_slot_work.max(1)
-                        && let Some(index) = buffer.next()
-                    {
-                        let &BufferedMessage {
-                            source,
-                            max_emitted,
-                            work: message_work,
-                            ..
-                        } = get_message(index);
-                        self.steps.push(Step {
-                            source,
-                            lt: self.end_lt,
-                            work: message_work,
-                            max_emitted,
+                    let (account, first_step) =
+                        (get_message(buffer.start).account, steps.len() as u32);
+                    let (mut work, mut is_slot_end) = (0, false);
+                    while !is_slot_end {
+                        let message = get_message(buffer.start);
+                        (work, buffer.start) = (work + u64::from(message.work), buffer.start + 1);
+                        is_slot_end = (work >= max_slot_work) | (buffer.start == buffer.end);
+                        steps.push(Step {
+                            lt: take_lt(message),
+                            is_slot_end,
+                            ..*message
                         });
-                        self.end_lt = get_next_lt(self.end_lt, max_emitted);
-                        work += u64::from(message_work);
                     }
-                    self.slots.push(Slot {
+                    slots.push(Slot {
                         account,
-                        steps: first_step..self.steps.len() as u32,
+                        steps: first_step..steps.len() as u32,
                         work,
                     });
                 }
-                self.group_ends.push(self.slots.len());
+                self.group_ends.push(slots.len());
             }
             buffers.retain(|buffer| !buffer.is_empty());
         }
+        (self.steps, self.slots) = (steps, slots);
     }
 
-    /// The slots' declared work beyond `overhead_work` for each message, or for each that it can emit.
+    /// The declared work beyond `overhead_work` for each message, or for each that it can emit.
     /// Only that part is spent in the slots.
     pub fn sum_work_beyond(&self, overhead_work: u64) -> u64 {
-        let get_excess = |slot: &Slot| {
-            let counts = self
-                .get_steps(slot)
-                .iter()
-                .map(|step| u64::from(step.max_emitted.max(1)));
-            slot.work
-                .saturating_sub(overhead_work.saturating_mul(counts.sum()))
+        let get_excess = |step: &Step| {
+            u64::from(step.work)
+                .saturating_sub(overhead_work.saturating_mul(step.max_emitted.max(1).into()))
         };
-        self.slots.iter().map(get_excess).sum()
+        self.steps.iter().map(get_excess).sum()
     }
 
     /// The master heights of the segments that planning needed.
@@ -210,54 +223,42 @@ impl Schedule {
         &self.steps[slot.steps.start as usize..slot.steps.end as usize]
     }
 
-    #[inline]
-    pub fn get_slice(&self, segment: u32, slice: u32) -> &Slice {
-        self.segments[segment as usize].1.slices[slice as usize]
-            .get_slice()
-            .expect("the planner has read the slice")
-    }
-
-    #[inline]
-    pub fn get_message(&self, segment: u32, slice: u32, index: u32) -> Message<'_> {
-        self.get_slice(segment, slice).get_message(index as usize)
-    }
-
-    #[inline]
-    pub fn get_key(&self, segment: u32, slice: u32, index: u32) -> QueueKey {
-        let (master_height, segment) = &self.segments[segment as usize];
-        segment.slices[slice as usize].get_key(*master_height, index as usize)
+    /// The slices of all segments, which steps name by their index.
+    pub fn list_slices(&self) -> Vec<PlannedSlice<'_>> {
+        let mut slices = Vec::new();
+        for &(master_height, ref segment) in &self.segments {
+            slices.extend(segment.slices.iter().map(|inbound| PlannedSlice {
+                master_height,
+                inbound,
+                bytes: inbound.get_slice().map_or(&[], |slice| slice.as_bytes()),
+            }));
+        }
+        slices
     }
 
     /// Writes the input of [`Header::groups_hash`](rubicon_types::Header::groups_hash), except its end.
     pub fn hash_groups(&self, hasher: &mut StreamHasher) {
-        let mut slices = Vec::from_iter(self.segments.iter().map(|(master_height, segment)| {
-            let create_use = |inbound| SliceUse::new(*master_height, inbound);
-            Vec::from_iter(segment.slices.iter().map(create_use))
-        }));
+        let mut slices = Vec::from_iter(self.list_slices().into_iter().map(SliceUse::new));
         for group in self.groups() {
             hasher.write(&[0]);
-            for slot in group {
-                hasher.write(&[1]);
-                for (segment, slice, index) in self.get_steps(slot).iter().map(locate_internal) {
-                    let slice = &mut slices[segment][slice];
-                    slice.message_count += 1;
-                    hasher.write(&slice.key_prefix);
-                    hasher.write(&index.to_le_bytes());
-                }
+            let (start, end) = (group[0].steps.start, group[group.len() - 1].steps.end);
+            let mut is_slot_start = true;
+            for step in &self.steps[start as usize..end as usize] {
+                let slice = &mut slices[step.slice as usize];
+                slice.message_count += 1;
+                hasher.write_if(1, is_slot_start);
+                hasher.write(&slice.key_prefix);
+                hasher.write(&step.index.to_le_bytes());
+                is_slot_start = step.is_slot_end;
             }
         }
-        if slices.iter().flatten().any(SliceUse::is_partial) {
-            for (segment, slice, index) in self.steps.iter().map(locate_internal) {
-                let slice = &mut slices[segment][slice];
-                (slice.indexes).extend(slice.is_partial().then_some(index));
+        if slices.iter().any(SliceUse::is_partial) {
+            for step in &self.steps {
+                let slice = &mut slices[step.slice as usize];
+                (slice.indexes).extend(slice.is_partial().then_some(step.index));
             }
         }
-        let mut slices = Vec::from_iter(
-            slices
-                .into_iter()
-                .flatten()
-                .filter(|slice| slice.message_count > 0),
-        );
+        slices.retain(|slice| slice.message_count > 0);
         slices.sort_unstable_by_key(|slice| slice.first_key);
         (slices.into_iter()).for_each(|slice| hasher.write(&slice.hash_messages().0));
     }
@@ -266,19 +267,6 @@ impl Schedule {
     pub fn finish_groups_hash(mut hasher: StreamHasher, end_lt: u64) -> Hash {
         hasher.write(&end_lt.to_le_bytes());
         hasher.finish()
-    }
-}
-
-/// The segment, the slice and the index of the message of `step`.
-#[inline]
-fn locate_internal(step: &Step) -> (usize, usize, u32) {
-    match step.source {
-        Source::Internal {
-            segment,
-            slice,
-            index,
-        } => (segment as usize, slice as usize, index),
-        Source::External(_) => unreachable!("only the queue's schedule is hashed"),
     }
 }
 
@@ -294,7 +282,13 @@ struct SliceUse<'a> {
 }
 
 impl<'a> SliceUse<'a> {
-    fn new(master_height: u64, inbound: &'a InboundSlice) -> Self {
+    fn new(
+        PlannedSlice {
+            master_height,
+            inbound,
+            ..
+        }: PlannedSlice<'a>,
+    ) -> Self {
         let mut key_prefix = [4; 18];
         key_prefix[1..9].copy_from_slice(&master_height.to_le_bytes());
         key_prefix[9] = inbound.source_shard.0;

@@ -9,7 +9,8 @@
 //! 4. Summarize the next position for back-pressure ([`progress`]).
 //! 5. Pack the buffers into groups and assign logical times ([`groups`]).
 //!
-//! Externals go straight into their senders' buffers, and then through step 5.
+//! Externals go straight into their senders' buffers. They need step 5 only to run in parallel or to be traced,
+//! because their logical times follow the input order.
 
 mod buffers;
 mod groups;
@@ -18,11 +19,18 @@ mod ranges;
 mod reader;
 mod segments;
 
-use rubicon_types::{Header, Limits, OpenRange, ProcessingPosition, Progress};
+use rubicon_types::{Header, Limits, OpenRange, ProcessingPosition, Progress, Slice};
 
-pub(crate) use self::groups::{Schedule, Slot, Source, Step};
-use self::{buffers::Buffers, segments::OpenedSegments};
-use crate::{Executor, InboundQueue, PlanError};
+pub(crate) use self::groups::{PlannedSlice, Schedule, Slot, Step};
+use self::{
+    buffers::{AccountTable, Buffers},
+    groups::get_next_lt,
+    segments::OpenedSegments,
+};
+use crate::{
+    Executor, InboundQueue, PlanError,
+    prefetch::{BATCH_LENGTH, prefetch_start},
+};
 
 /// The work of opening a segment or searching a slice.
 const SEARCH_WORK: u64 = 3;
@@ -65,19 +73,44 @@ struct Planner<'a, E: Executor> {
     start_lt: u64,
 }
 
+/// Consecutive externals in input order, and their totals.
+pub(crate) struct ExternalsPlan {
+    /// Not yet [packed](Schedule::pack_externals).
+    pub schedule: Schedule,
+    pub work: u64,
+    pub byte_count: u64,
+}
+
 /// Plans consecutive externals. They take logical times from `start_lt` in input order, so a part of
 /// a list gets the same times as it has in the whole.
 pub(crate) fn plan_externals<E: Executor>(
     executor: &E,
-    limits: &Limits,
     externals: &[E::External],
     start_lt: u64,
-) -> Schedule {
-    let mut buffers = Buffers::default();
-    let messages = buffers.open_senders(executor, externals);
-    let mut schedule = Schedule::pack(buffers.addresses, &messages, Vec::new(), start_lt, limits);
-    schedule.assign_times_in_input_order(&messages, start_lt);
-    schedule
+) -> ExternalsPlan {
+    let (mut accounts, mut steps) = (AccountTable::default(), Vec::with_capacity(externals.len()));
+    accounts.reserve(externals.len());
+    let (mut lt, mut work, mut byte_count) = (start_lt, 0u64, 0);
+    for (index, external) in externals.iter().enumerate() {
+        (externals.get(index + BATCH_LENGTH)).inspect(|upcoming| prefetch_start(upcoming.as_ref()));
+        let cost = executor.declare_external(external);
+        let account = accounts.insert(&E::get_sender(external).0);
+        steps.push(Step {
+            lt,
+            is_slot_end: true,
+            ..Step::new(account, index as u32, cost)
+        });
+        (lt, work) = (
+            get_next_lt(lt, cost.max_emitted),
+            work.saturating_add(cost.work),
+        );
+        byte_count += external.as_ref().len() as u64;
+    }
+    ExternalsPlan {
+        schedule: Schedule::new(accounts.addresses, steps, lt),
+        work,
+        byte_count,
+    }
 }
 
 /// Plans the internal messages of the next block without executing them.
@@ -106,11 +139,11 @@ pub(crate) fn plan_queue<E: Executor>(inputs: &PlanInputs<'_, E>) -> Result<Queu
         cursor,
     };
     let progress = planner.summarize_progress(&position, &reading, &unread);
-    let (accounts, messages) = (planner.buffers.addresses, planner.buffers.internals);
-    let internal_count = messages.len() as u32;
-    let (segments, start_lt) = (planner.segments.list, planner.start_lt);
+    let (accounts, steps) = (planner.buffers.accounts.addresses, planner.buffers.steps);
+    let internal_count = steps.len() as u32;
+    let schedule = Schedule::new(accounts, steps, planner.start_lt);
     Ok(QueuePlan {
-        schedule: Schedule::pack(accounts, &messages, segments, start_lt, inputs.limits),
+        schedule: schedule.pack_queue(planner.segments.list, inputs.limits),
         position,
         progress,
         internal_count,
@@ -124,11 +157,17 @@ impl<E: Executor> Planner<'_, E> {
         self.ranges.push((range, buffer));
     }
 
-    /// Moves one inbound message into `buffer`, and charges its work.
-    #[inline]
-    fn take_message(&mut self, buffer: u32, source: Source, message: rubicon_types::Message<'_>) {
+    /// Moves the message at `index` of `slice`, which has `slice_number`, into `buffer`, and charges its work.
+    #[inline(always)]
+    fn take_message(&mut self, buffer: u32, slice_number: u32, slice: &Slice, index: usize) {
+        let message = slice.get_message(index);
         let cost = self.inputs.executor.declare_internal(message.payload);
-        self.buffers.push_internal(buffer, source, cost);
+        let step = Step {
+            slice: slice_number,
+            offset: slice.offsets()[index],
+            ..Step::new(buffer, index as u32, cost)
+        };
+        self.buffers.push_step(step, cost.work);
         self.charge(
             cost.work
                 .saturating_add(self.inputs.limits.message_overhead_work)

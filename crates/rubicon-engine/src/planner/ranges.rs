@@ -2,7 +2,7 @@
 
 use rubicon_types::{Address, QueueKey};
 
-use super::{Planner, SEARCH_WORK, Source};
+use super::{Planner, SEARCH_WORK};
 use crate::{Executor, PlanError};
 
 impl<E: Executor> Planner<'_, E> {
@@ -60,7 +60,7 @@ impl<E: Executor> Planner<'_, E> {
                     pending_count,
                 });
             }
-            let Some((segment_index, segment)) =
+            let Some((first_slice_number, segment)) =
                 self.segments.open(master_height, max_scanned_count)?
             else {
                 break;
@@ -78,13 +78,13 @@ impl<E: Executor> Planner<'_, E> {
                         range.from = inbound.get_key(master_height, index);
                         break 'segments;
                     }
-                    let source = Source::Internal {
-                        segment: segment_index,
-                        slice: slice_index as u32,
-                        index: index as u32,
-                    };
-                    let message = inbound.require_slice(master_height)?.get_message(index);
-                    self.take_message(buffer, source, message);
+                    let slice = inbound.require_slice(master_height)?;
+                    self.take_message(
+                        buffer,
+                        first_slice_number + slice_index as u32,
+                        slice,
+                        index,
+                    );
                     range.pending_count -= 1;
                 }
                 self.charge(SEARCH_WORK);

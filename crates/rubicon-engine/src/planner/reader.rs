@@ -2,11 +2,15 @@
 
 use rubicon_types::{OpenRange, QueueKey, Slice};
 
-use super::{Planner, SEARCH_WORK, Source};
-use crate::{Executor, InboundSlice, PlanError, prefetch::prefetch};
+use super::{Planner, SEARCH_WORK};
+use crate::{
+    Executor, InboundSlice, PlanError,
+    prefetch::{prefetch, prefetch_start},
+};
 
 /// The look-ahead stops at this multiple of the messages that the reader passed.
 const LOOK_AHEAD_BLOCKS: u64 = 4;
+const MAX_PREFETCHED_OFFSETS: usize = 256;
 
 /// Where the reader stopped.
 pub(super) struct Reading {
@@ -35,17 +39,22 @@ impl<E: Executor> Planner<'_, E> {
             if self.is_reader_exhausted(queue_work) {
                 break;
             }
-            let Some((segment_index, segment)) =
+            let Some((first_slice_number, segment)) =
                 self.segments.open(master_height, max_scanned_count)?
             else {
                 break;
             };
             self.buffers.reserve(segment.count_messages());
             for (slice_index, inbound, start) in segment.iterate_from(reading.read_to) {
-                prefetch_slice(segment.slices.get(slice_index + 1));
-                let location = (master_height, segment_index, slice_index as u32);
+                let next = (segment.slices.get(slice_index + 1)).and_then(InboundSlice::get_slice);
+                let next_bytes = next.map_or(&[][..], |next| next.as_bytes());
+                next.inspect(|next| {
+                    prefetch(&next.offsets()[..next.len().min(MAX_PREFETCHED_OFFSETS)])
+                });
+                let location = (master_height, first_slice_number + slice_index as u32);
                 let slice = inbound.require_slice(master_height)?;
-                let end = self.read_slice((inbound, slice), location, start, queue_work);
+                let end =
+                    self.read_slice((inbound, slice), location, start, next_bytes, queue_work);
                 reading.passed_count += (end - start) as u64;
                 if end < slice.len() {
                     reading.read_to = inbound.get_key(master_height, end);
@@ -58,25 +67,22 @@ impl<E: Executor> Planner<'_, E> {
         Ok(reading)
     }
 
-    /// Reads from index `start`, and returns the index of the first message that stays unread.
+    /// Reads from index `start`, and returns the index of the first message that stays unread. Meanwhile
+    /// it prefetches `next_bytes`, the next slice.
     fn read_slice(
         &mut self,
         (inbound, slice): (&InboundSlice, &Slice),
-        (master_height, segment, slice_index): (u64, u32, u32),
+        (master_height, slice_number): (u64, u32),
         start: usize,
+        next_bytes: &[u8],
         queue_work: u64,
     ) -> usize {
         let limits = self.inputs.limits;
         let quota_work = limits.account_quota_work.min(limits.max_account_work);
-        let mut index = start;
-        let mut previous: Option<(&[u8; 32], u32)> = None;
+        let (mut index, mut prefetched_length) = (start, 0);
         while index < slice.len() && !self.is_reader_exhausted(queue_work) {
-            let destination = slice.get_destination(index);
-            let buffer = match previous {
-                Some((address, buffer)) if address == destination => buffer,
-                _ => self.buffers.open(destination),
-            };
-            previous = Some((destination, buffer));
+            prefetch_upcoming(next_bytes, &mut prefetched_length);
+            let buffer = self.buffers.open(slice.get_destination(index));
             let totals = self.buffers[buffer];
             if let Some(range) = totals.range {
                 let end = find_run_end(slice, index);
@@ -87,7 +93,7 @@ impl<E: Executor> Planner<'_, E> {
                 && self.ranges.len() < limits.max_open_ranges as usize
             {
                 let from = inbound.get_key(master_height, index);
-                let account = self.buffers.addresses[buffer as usize];
+                let account = self.buffers.accounts.addresses[buffer as usize];
                 let end = find_run_end(slice, index);
                 self.add_range(
                     OpenRange {
@@ -102,12 +108,7 @@ impl<E: Executor> Planner<'_, E> {
             } else if self.is_at_cap(buffer) {
                 break;
             } else {
-                let source = Source::Internal {
-                    segment,
-                    slice: slice_index,
-                    index: index as u32,
-                };
-                self.take_message(buffer, source, slice.get_message(index));
+                self.take_message(buffer, slice_number, slice, index);
                 index += 1;
             }
         }
@@ -151,15 +152,13 @@ impl<E: Executor> Planner<'_, E> {
     }
 }
 
-/// Starts loading the first messages of `inbound`. The processor predicts the rest of a long slice.
-fn prefetch_slice(inbound: Option<&InboundSlice>) {
-    const MAX_PREFETCHED_BYTES: usize = 8 << 10;
-    const MAX_PREFETCHED_OFFSETS: usize = 256;
-    if let Some(slice) = inbound.and_then(InboundSlice::get_slice) {
-        let (offsets, bytes) = (slice.offsets(), slice.as_bytes());
-        prefetch(&offsets[..offsets.len().min(MAX_PREFETCHED_OFFSETS)]);
-        prefetch(&bytes[..bytes.len().min(MAX_PREFETCHED_BYTES)]);
-    }
+/// Starts loading the next two cache lines of `bytes`, which is about one message. The processor predicts
+/// the rest of a long slice.
+#[inline(always)]
+fn prefetch_upcoming(bytes: &[u8], prefetched_length: &mut usize) {
+    const MAX_PREFETCHED_BYTES: usize = 32 << 10;
+    prefetch_start(&bytes[bytes.len().min(*prefetched_length)..]);
+    *prefetched_length = MAX_PREFETCHED_BYTES.min(*prefetched_length + 128);
 }
 
 /// The index after the last message with the same destination as the one at `start`.

@@ -8,7 +8,9 @@ pub(super) struct OpenedSegments<'a> {
     queue: &'a InboundQueue,
     /// Master heights and segments, in the order in which they were opened.
     pub list: Vec<(u64, Arc<Segment>)>,
-    indexes: BTreeMap<u64, u32>,
+    /// By master height: the number of the slices in the segments that precede it in `list`.
+    first_slice_numbers: BTreeMap<u64, u32>,
+    slice_count: u32,
     /// The messages in the segments opened in the current step, plus one per segment.
     scanned_count: u64,
     /// The first length that `scanned_count` lacks. It matters only for opening a further segment.
@@ -20,7 +22,8 @@ impl<'a> OpenedSegments<'a> {
         Self {
             queue,
             list: Vec::new(),
-            indexes: BTreeMap::new(),
+            first_slice_numbers: BTreeMap::new(),
+            slice_count: 0,
             scanned_count: 0,
             missing_length: None,
         }
@@ -30,15 +33,15 @@ impl<'a> OpenedSegments<'a> {
         (self.scanned_count, self.missing_length) = (0, None);
     }
 
-    /// Returns the segment at `master_height` with its index in the list, or `None` if it is not
+    /// Returns the segment at `master_height` with the number of its first slice, or `None` if it is not
     /// open yet and `scanned_count` has reached `max_scanned_count`.
     pub fn open(
         &mut self,
         master_height: u64,
         max_scanned_count: u64,
     ) -> Result<Option<(u32, &'a Segment)>, MissingInput> {
-        let known_index = self.indexes.get(&master_height).copied();
-        if known_index.is_none() {
+        let known_number = self.first_slice_numbers.get(&master_height).copied();
+        if known_number.is_none() {
             if self.scanned_count >= max_scanned_count.max(1) {
                 return Ok(None);
             }
@@ -48,15 +51,16 @@ impl<'a> OpenedSegments<'a> {
             .queue
             .get(master_height)
             .ok_or(MissingInput::Segment(master_height))?;
-        let index = known_index.unwrap_or_else(|| {
-            let index = self.list.len() as u32;
+        let number = known_number.unwrap_or_else(|| {
+            let number = self.slice_count;
+            self.slice_count += segment.slices.len() as u32;
             self.scanned_count += segment.count_messages() as u64 + 1;
             self.missing_length = (segment.slices.iter())
                 .find_map(|inbound| inbound.require_length(master_height).err());
-            self.indexes.insert(master_height, index);
+            self.first_slice_numbers.insert(master_height, number);
             self.list.push((master_height, Arc::clone(segment)));
-            index
+            number
         });
-        Ok(Some((index, segment)))
+        Ok(Some((number, segment)))
     }
 }

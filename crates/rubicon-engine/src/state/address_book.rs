@@ -179,6 +179,17 @@ impl AddressBook {
         }
     }
 
+    /// Whether the account at each of `indexes` has the key of its entry of `addresses`. It reads no address.
+    pub(super) fn has_entries(&self, addresses: &[Address], indexes: &[u32]) -> bool {
+        let tables = self.tables.read();
+        (addresses.iter().map(compute_key).zip(indexes)).all(|(key, &index)| {
+            tables
+                .index
+                .get_bucket(key)
+                .contains(&encode_entry(index, key))
+        })
+    }
+
     /// The index of `address`, if it is among the first `account_count`.
     pub fn find(&self, address: &Address, account_count: usize) -> Option<u32> {
         let tables = self.tables.read();

@@ -44,6 +44,11 @@ pub(super) struct EarlyHashes {
     pub top_indexes: Vec<u32>,
 }
 
+/// The argument of [`Columns::replace_accounts`] that stores `entries`.
+pub(super) fn list_entries<A>(entries: &[(u32, A)]) -> impl Iterator<Item = (u32, &A)> + Clone {
+    entries.iter().map(|(index, account)| (*index, account))
+}
+
 impl Columns {
     pub fn new(
         plain: PlainColumn,
@@ -107,27 +112,35 @@ impl Columns {
         A::from_parts(self.plain.get(index), self.extensions.get(index).clone())
     }
 
-    /// Stores each account of `entries` at its index, which must be distinct, and leaves the previous state in its place.
-    pub fn swap_accounts<A: AccountState>(&mut self, entries: &mut [(u32, A)]) {
-        let writer = (self.plain).start_writing(entries.iter().map(|&(index, _)| index));
+    /// Stores each account of `entries` at its index, which must be distinct, and returns the previous states.
+    #[inline]
+    pub fn replace_accounts<'a, A: AccountState>(
+        &mut self,
+        entries: impl Iterator<Item = (u32, &'a A)> + Clone,
+    ) -> Vec<(u32, A)> {
+        let indexes = entries.clone().map(|(index, _)| index);
+        let writer = self.plain.start_writing(indexes.clone());
+        let (mut upcoming, mut batches) = (indexes.clone().skip(BATCH_LENGTH), indexes);
+        let mut previous = Vec::with_capacity(entries.size_hint().1.unwrap_or(0));
         let mut changes = Vec::new();
-        for position in 0..entries.len() {
-            (entries.get(position + BATCH_LENGTH)).inspect(|&&(index, _)| writer.prefetch(index));
-            if position.is_multiple_of(BATCH_LENGTH) {
-                let batch = entries[position..].iter().take(BATCH_LENGTH);
-                (self.extensions).prefetch_accounts(batch.map(|&(index, _)| index));
+        for (index, account) in entries {
+            upcoming.next().inspect(|&index| writer.prefetch(index));
+            if !self.extensions.is_empty() && previous.len().is_multiple_of(BATCH_LENGTH) {
+                (self.extensions).prefetch_accounts(batches.clone().take(BATCH_LENGTH));
+                batches.nth(BATCH_LENGTH - 1);
             }
-            let (index, account) = &mut entries[position];
             let (plain, extensions) = account.as_parts();
-            let previous = self.extensions.get(*index).clone();
-            if previous != *extensions {
-                changes.push((*index, extensions.clone()));
+            let old_extensions = self.extensions.get(index);
+            if old_extensions != extensions {
+                changes.push((index, extensions.clone()));
             }
-            *account = A::from_parts(writer.replace(*index, plain), previous);
+            let old_plain = writer.replace(index, plain);
+            previous.push((index, A::from_parts(old_plain, old_extensions.clone())));
         }
         if !changes.is_empty() {
             self.extensions.store_changes(changes);
         }
+        previous
     }
 
     /// Appends `accounts`, whose addresses the caller adds to the book.
@@ -241,8 +254,8 @@ impl Columns {
     }
 
     /// Reverts the newest block.
-    pub fn revert<A: AccountState>(&mut self, mut undo: BlockUndo<A>) {
-        self.swap_accounts(&mut undo.accounts.entries);
+    pub fn revert<A: AccountState>(&mut self, undo: BlockUndo<A>) {
+        self.replace_accounts(list_entries(&undo.accounts.entries));
         self.truncate_accounts(undo.account_count);
         self.account_tree
             .revert(undo.account_tree, undo.account_count);

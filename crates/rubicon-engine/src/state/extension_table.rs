@@ -57,6 +57,12 @@ pub(crate) struct ExtensionTable {
 }
 
 impl ExtensionTable {
+    /// Whether no account has had extensions since the state was loaded.
+    #[inline]
+    pub fn is_empty(&self) -> bool {
+        self.groups.is_empty()
+    }
+
     #[inline]
     fn get_leaf(&self, leaf_index: u32) -> Option<&Leaf> {
         let group = self.groups.get((leaf_index / GROUP_LEAF_COUNT) as usize)?;
@@ -78,7 +84,7 @@ impl ExtensionTable {
     /// that their cache misses overlap.
     #[inline]
     pub fn prefetch_accounts(&self, indexes: impl Iterator<Item = u32> + Clone) {
-        if self.groups.is_empty() {
+        if self.is_empty() {
             return;
         }
         let leaves = indexes

@@ -24,6 +24,23 @@ pub(super) fn find_position(entries: &[IndexEntry], key: u32) -> usize {
     entries.partition_point(|entry| get_entry_key(entry) < key)
 }
 
+/// The first of `entries` with `key`. Up to eight take no branch that depends on their number.
+#[inline(always)]
+fn find_entry(entries: &[IndexEntry], key: u32) -> Option<&IndexEntry> {
+    let last = entries.len().checked_sub(1)?;
+    let advance = |position: usize, step: usize| {
+        let is_below = get_entry_key(&entries[last.min(position + step - 1)]) < key;
+        position + std::hint::select_unpredictable(is_below, step, 0)
+    };
+    let position = match last {
+        ..8 => [4, 2, 1].into_iter().fold(0, advance),
+        _ => find_position(entries, key),
+    };
+    entries
+        .get(position)
+        .filter(|entry| get_entry_key(entry) == key)
+}
+
 /// The bucket from which the one at `bucket_index`, which must not be 0, was split.
 fn get_parent_bucket(bucket_index: usize) -> usize {
     bucket_index - (1 << bucket_index.ilog2())
@@ -70,9 +87,7 @@ impl AddressIndex {
             let position = step.wrapping_sub(2 * STAGE_DISTANCE);
             if let Some(candidate) = candidates.get_mut(position) {
                 let (key, _, entries) = lookups[position % RING_LENGTH];
-                let entry = (entries.get(find_position(entries, key)))
-                    .filter(|entry| get_entry_key(entry) == key);
-                *candidate = (entry
+                *candidate = (find_entry(entries, key)
                     .map(get_entry_index)
                     .inspect(|&index| prefetch_account(index)))
                 .unwrap_or(NO_INDEX);

@@ -27,7 +27,6 @@ use rubicon_types::{
     state_tree::{AccountProof, Column},
 };
 
-pub(crate) use self::open::OpenAccounts;
 pub use self::{
     address_store::{AddressStore, MemoryAddresses},
     checkpoint::{ChunkId, ChunkReader, Manifest, StateImport, StateSnapshot},
@@ -35,7 +34,15 @@ pub use self::{
     replay::Replay,
 };
 use self::{
-    changes::Changes, columns::Columns, open::OpenChanges, undo::BlockUndo, view::StateView,
+    changes::Changes,
+    columns::{Columns, list_entries},
+    open::OpenChanges,
+    undo::BlockUndo,
+    view::StateView,
+};
+pub(crate) use self::{
+    index::NO_INDEX,
+    open::{LoadedAccounts, OpenAccounts},
 };
 use crate::{
     Block, BlockError, BuildError, BuildStatus, DamagedAddresses, Executor, builder::OpenBlock,
@@ -62,6 +69,8 @@ pub struct ShardState<E: Executor> {
     pending: VecDeque<PendingBlock<E::Account>>,
     open_block: Option<Box<OpenBlock<E>>>,
     open_changes: OpenChanges<E::Account>,
+    /// By destination shard: the size of the last built block's slice. It only sizes buffers.
+    slice_sizes: Vec<usize>,
 }
 
 #[derive(Clone)]
@@ -83,6 +92,7 @@ impl<E: Executor> ShardState<E> {
             pending: VecDeque::new(),
             open_block: None,
             open_changes: OpenChanges::default(),
+            slice_sizes: Vec::new(),
         }
     }
 
@@ -302,6 +312,10 @@ impl<E: Executor> ShardState<E> {
         self.open_changes.early_hashes.level_count = self.columns.account_tree.count_early_levels();
     }
 
+    pub(crate) fn get_slice_sizes(&self) -> &[usize] {
+        &self.slice_sizes
+    }
+
     pub(crate) fn require_open_block(&self) -> Result<&OpenBlock<E>, BuildError> {
         self.open_block.as_deref().ok_or(NO_OPEN_BLOCK)
     }
@@ -312,6 +326,7 @@ impl<E: Executor> ShardState<E> {
         let accounts = OpenAccounts {
             columns: &mut self.columns,
             changes: &mut self.open_changes,
+            final_count: self.final_header.account_count as usize,
         };
         Ok((self.open_block.as_mut().ok_or(NO_OPEN_BLOCK)?, accounts))
     }
@@ -324,8 +339,14 @@ impl<E: Executor> ShardState<E> {
         let accounts = OpenAccounts {
             columns: &mut self.columns,
             changes: &mut self.open_changes,
+            final_count: self.final_header.account_count as usize,
         };
         let block = finish(*self.open_block.take().expect("a block is open"), accounts);
+        self.slice_sizes.clear();
+        for (shard, slice) in block.diff.iter() {
+            self.slice_sizes.resize(shard.index(), 0);
+            self.slice_sizes.push(slice.as_bytes().len());
+        }
         self.pending.push_back(PendingBlock {
             header: block.header.clone(),
             position: block.position.clone(),
@@ -341,7 +362,7 @@ impl<E: Executor> ShardState<E> {
         header: &Header,
         changes: &[u8],
     ) -> Result<StoredChanges<E::Account>, BlockError> {
-        let mut changes = Changes::decode(changes, &self.columns)?;
+        let changes = Changes::decode(changes, &self.columns)?;
         let account_count = (self.columns.plain.len() + changes.created_accounts.len()) as u64;
         check_field(
             "account_count",
@@ -355,9 +376,11 @@ impl<E: Executor> ShardState<E> {
             .book
             .insert(&changes.created_addresses, &mut changed_buckets))
         .map_err(describe_duplicate)?;
-        self.columns.swap_accounts(&mut changes.updated);
+        let previous = self
+            .columns
+            .replace_accounts(list_entries(&changes.updated));
         self.columns.append_accounts(&changes.created_accounts);
-        Ok((changes.updated, changed_buckets))
+        Ok((previous, changed_buckets))
     }
 
     /// Pushes the block with `header` from its encoded `changes`, if they give its state root.
@@ -398,6 +421,7 @@ impl<E: Executor> Clone for ShardState<E> {
             pending: self.pending.clone(),
             open_block: None,
             open_changes: self.open_changes.clone(),
+            slice_sizes: Vec::new(),
         };
         state.abort_block();
         state

@@ -6,7 +6,7 @@ use rubicon_types::{Address, Hash};
 use super::{
     address_book::LOOKUP_BATCH_LENGTH,
     changes::encode_changes,
-    columns::{Columns, EarlyHashes},
+    columns::{Columns, EarlyHashes, list_entries},
     index::NO_INDEX,
     undo::{AccountLog, BlockUndo},
 };
@@ -27,8 +27,8 @@ pub(super) struct OpenChanges<A> {
 
 impl<A: AccountState> OpenChanges<A> {
     pub fn revert(self, columns: &mut Columns) {
-        for mut log in self.logs.into_iter().rev() {
-            columns.swap_accounts(&mut log.entries);
+        for log in self.logs.into_iter().rev() {
+            columns.replace_accounts(list_entries(&log.entries));
         }
         columns.truncate_accounts(columns.plain.len() - self.created.len());
         (columns.account_tree).revert(self.early_hashes.undo_logs, columns.plain.len());
@@ -39,6 +39,8 @@ impl<A: AccountState> OpenChanges<A> {
 pub(crate) struct OpenAccounts<'a, A> {
     pub(super) columns: &'a mut Columns,
     pub(super) changes: &'a mut OpenChanges<A>,
+    /// The accounts of the final state.
+    pub(super) final_count: usize,
 }
 
 /// Copies of the accounts that a schedule names, for execution.
@@ -56,15 +58,23 @@ pub(crate) struct StateUpdate {
 }
 
 impl<A: AccountState> OpenAccounts<'_, A> {
-    pub fn load_accounts(&self, addresses: &[Address]) -> LoadedAccounts<A> {
+    /// Loads the accounts of `addresses`. `indexes` has the index of each in a directory of the shard, or [`NO_INDEX`].
+    pub fn load_accounts(&self, addresses: &[Address], mut indexes: Vec<u32>) -> LoadedAccounts<A> {
         let (columns, created_indexes) = (&*self.columns, &self.changes.created_indexes);
         let mut accounts = Vec::with_capacity(addresses.len());
-        let mut indexes = vec![NO_INDEX; addresses.len()];
         let batches = indexes.chunks_mut(LOOKUP_BATCH_LENGTH);
         for (addresses, indexes) in addresses.chunks(LOOKUP_BATCH_LENGTH).zip(batches) {
-            (columns.book).find_batch(addresses, usize::MAX, indexes, |index| {
-                columns.plain.prefetch(index)
-            });
+            let prefetch_account = |index| columns.plain.prefetch(index);
+            // A directory can be ahead of this state.
+            if indexes
+                .iter()
+                .all(|&index| (index as usize) < self.final_count)
+            {
+                debug_assert!(columns.book.has_entries(addresses, indexes));
+                indexes.iter().copied().for_each(prefetch_account);
+            } else {
+                (columns.book).find_batch(addresses, usize::MAX, indexes, prefetch_account);
+            }
             (columns.extensions).prefetch_accounts(indexes.iter().copied());
             accounts.extend(addresses.iter().zip(indexes).map(|(address, index)| {
                 if *index == NO_INDEX {
@@ -98,10 +108,9 @@ impl<A: AccountState> OpenAccounts<'_, A> {
         }
         self.columns.append_accounts(&new_accounts);
 
-        let mut entries = Vec::with_capacity(loaded.indexes.len());
-        let accounts = loaded.indexes.into_iter().zip(loaded.accounts);
-        entries.extend(accounts.filter_map(|(index, account)| Some((index, account?))));
-        self.columns.swap_accounts(&mut entries);
+        let accounts = loaded.indexes.iter().zip(&loaded.accounts);
+        let entries = accounts.filter_map(|(&index, account)| Some((index, account.as_ref()?)));
+        let entries = self.columns.replace_accounts(entries);
         if self.changes.early_hashes.level_count > 0 {
             let indexes = entries.iter().map(|&(index, _)| index);
             (self.columns).hash_piece(indexes, first_new_index, &mut self.changes.early_hashes);

@@ -420,7 +420,7 @@ impl Action {
 }
 
 /// Reads an action's tag and fields, and returns its delegated counter.
-#[inline]
+#[inline(always)]
 pub(crate) fn validate_action(reader: &mut ByteReader<'_>) -> Result<Option<Counter>, DecodeError> {
     let tag = reader.read_u8()?;
     if tag == ActionKind::Transfers as u8 {

@@ -34,7 +34,7 @@ impl Recipient {
 }
 
 /// Reads and validates `count` recipients.
-#[inline]
+#[inline(always)]
 pub(super) fn read_recipients<'a>(
     reader: &mut ByteReader<'a>,
     count: usize,
@@ -64,7 +64,7 @@ pub(super) struct Transfers<'a>(&'a [[u8; RECIPIENT_BYTES]]);
 impl<'a> ActionRules<'a> for Transfers<'a> {
     const NAME: &'static str = "debit";
 
-    #[inline]
+    #[inline(always)]
     fn read_from(reader: &mut ByteReader<'a>) -> Result<Self, DecodeError> {
         let count = check_range("transfer count", reader.read_u8()?.into(), 1, MAX_TRANSFERS)?;
         read_recipients(reader, count).map(Self)

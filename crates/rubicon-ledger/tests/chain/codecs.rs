@@ -140,7 +140,7 @@ fn delegated_payments_expand_to_the_same_bytes_from_half_the_size() {
             let payment = content.seal_with_signers(&Hash::ZERO, &signers, |_| signatures);
             chain.shards[0].pool.push(payment.unwrap());
         }
-        payments.extend(chain.run_tick().remove(0).externals);
+        payments.extend(chain.run_tick().remove(0).externals.to_vec());
     }
     let kinds = BTreeSet::from_iter(payments.iter().map(|payment| payment.action_kind() as u8));
     assert!(kinds.len() > 10, "{kinds:?}");

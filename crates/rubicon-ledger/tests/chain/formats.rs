@@ -123,7 +123,7 @@ fn damaged_record_is_refused_or_has_another_header() {
     let (chain, parent, block) = create_fixture();
     let engine = &chain.shards[0].engine;
     for record in list_mutations(&block.record) {
-        let decoded = engine.decode_block(record.into(), block.externals.clone());
+        let decoded = engine.decode_block(record.into(), block.externals.to_vec());
         assert!(!decoded.is_ok_and(|decoded| decoded.header == block.header));
     }
     let swapped = block.externals.iter().rev().cloned().collect();
@@ -163,7 +163,7 @@ fn damaged_body_under_a_matching_hash_never_changes_the_state() {
         let record = bytes::Bytes::from([header.encode_prefix(&block.position), body].concat());
         if let Ok(decoded) = shard
             .engine
-            .decode_block(record.clone(), block.externals.clone())
+            .decode_block(record.clone(), block.externals.to_vec())
         {
             assert_eq!(
                 (&decoded.diff, &decoded.outcomes),

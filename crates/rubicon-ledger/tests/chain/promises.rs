@@ -42,7 +42,7 @@ impl Disk {
         for stored in &self.blocks {
             let block = shard
                 .engine
-                .decode_block(stored.record.clone(), stored.externals.clone())
+                .decode_block(stored.record.clone(), stored.externals.to_vec())
                 .unwrap();
             assert_eq!(
                 (&block.diff, &block.outcomes),
