@@ -14,6 +14,7 @@ use crate::{
     age::is_recent,
     collators::Collators,
     evidence::MasterPosition,
+    export::FallbackServer,
     feed::SharedBlocks,
     hedging::EVIDENCE_TIMEOUT,
     proto::{ChainInfo, GetChainInfoRequest, MasterSummary},
@@ -56,6 +57,8 @@ struct ClientState {
     call_limits: Vec<CallLimits>,
     /// By shard.
     predecessors: Vec<Predecessors>,
+    /// By shard.
+    fallback_servers: Vec<FallbackServer>,
     sequence_allocators: SequenceAllocators,
     shared_queues: SharedQueues,
     feed_blocks: SharedBlocks,
@@ -184,6 +187,7 @@ impl Client {
                     .iter()
                     .map(|_| Predecessors::default())
                     .collect(),
+                fallback_servers: Vec::from_iter(genesis.shards.iter().map(|_| Default::default())),
                 sequence_allocators: SequenceAllocators::default(),
                 shared_queues: SharedQueues::new(genesis.shard_count()),
                 feed_blocks: SharedBlocks::default(),
@@ -365,6 +369,10 @@ impl Client {
 
     pub(crate) fn get_feed_blocks(&self) -> &SharedBlocks {
         &self.0.feed_blocks
+    }
+
+    pub(crate) fn get_fallback_server(&self, shard: ShardId) -> &FallbackServer {
+        &self.0.fallback_servers[shard.index()]
     }
 
     pub(crate) fn get_call_limits(&self, shard: ShardId) -> &CallLimits {

@@ -1,6 +1,10 @@
 //! Exports a shard's final blocks without gaps or repeats, from whichever server has them.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -33,6 +37,8 @@ const FOLLOW_TIMEOUT: Duration = Duration::from_secs(60);
 const MAX_ACCUMULATED_DELAY: Duration = Duration::from_secs(5);
 /// After this many blocks from a shard's owner, the follower tries a standby again.
 const MAX_BLOCKS_FROM_OWNER: u64 = 100;
+/// How long a [`FallbackServer`] is asked first.
+const FALLBACK_DURATION: Duration = Duration::from_secs(60);
 /// An older master state does not show where a shard ends.
 const MAX_STATE_AGE: Duration = Duration::from_secs(5);
 /// The source blocks that one export reads at the same time.
@@ -47,6 +53,24 @@ enum Verification {
     Block,
     /// Before protocol version 3, only their source blocks prove a block's credits.
     Credits,
+}
+
+/// The server that last exported blocks of a shard after its first standby had failed to.
+///
+/// A feed makes one export per block. Otherwise each would wait again for a silent standby, or until both
+/// collators have searched their peers for a pruned block, and the feed would be slower than the chain.
+#[derive(Debug, Default)]
+pub(crate) struct FallbackServer(Mutex<Option<(Arc<Server>, Instant)>>);
+
+impl FallbackServer {
+    fn lock_entry(&self) -> MutexGuard<'_, Option<(Arc<Server>, Instant)>> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_server(&self) -> Option<Arc<Server>> {
+        let (server, start_time) = self.lock_entry().clone()?;
+        (start_time.elapsed() < FALLBACK_DURATION).then_some(server)
+    }
 }
 
 impl Client {
@@ -164,7 +188,7 @@ struct BlockFollower {
 impl BlockFollower {
     async fn run(mut self) -> Result<(), ClientError> {
         self.request.from_height = self.request.from_height.max(1);
-        let mut failure_timeout = FOLLOW_TIMEOUT;
+        let (mut failure_timeout, mut fallback_server) = (FOLLOW_TIMEOUT, None);
         if !self.request.follow {
             let end = self
                 .client
@@ -173,9 +197,12 @@ impl BlockFollower {
             // A collator or indexer may not have that height yet. A gateway has reported it, and
             // would retry for `FOLLOW_TIMEOUT` with `follow`.
             (self.request.follow, failure_timeout) = (self.client.is_direct(), READ_TIMEOUT);
+            fallback_server = self.client.get_fallback_server(self.shard).get_server();
         }
-        if let Some(server) = self.source_server.clone() {
-            let _ = self.read_from_server(&server, 1).await;
+        if let Some(server) = self.source_server.clone().or(fallback_server)
+            && !self.is_complete()
+        {
+            let _ = self.read_from_server(&server, MAX_BLOCKS_FROM_OWNER).await;
         }
         let (mut backoff, mut failure_duration) = (Backoff::default(), Duration::ZERO);
         while !self.is_complete() {
@@ -220,6 +247,8 @@ impl BlockFollower {
                 false => u64::MAX,
             };
             let Err(error) = self.read_from_server(server, max_block_count).await else {
+                *self.client.get_fallback_server(self.shard).lock_entry() =
+                    (index > 0).then(|| (server.clone(), Instant::now()));
                 return Ok(());
             };
             tracing::debug!(shard = %self.shard, url = server.url, %error, "export stream failed");

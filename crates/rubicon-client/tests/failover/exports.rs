@@ -38,6 +38,36 @@ async fn false_block_of_a_standby_is_replaced_by_the_owners() {
     }
 }
 
+/// A feed makes one export per block, so a failing server must not delay each of them.
+#[tokio::test]
+async fn next_export_starts_at_the_server_that_served_the_last() {
+    let (mut chain_info, [owner, standby]) = start_collators();
+    let (other_info, [indexer, _]) = start_collators();
+    chain_info.indexer_urls = other_info.collator_urls[..1].to_vec();
+    owner.publish_summary(LATER_MASTER_HEIGHT, 0, 0);
+    let client = Client::from_chain_info(chain_info).unwrap();
+    for (failing_servers, server) in [
+        (vec![&standby], &owner),
+        (vec![], &owner),
+        (vec![&owner, &standby, &owner], &indexer),
+        (vec![], &indexer),
+        (vec![&indexer], &standby),
+        (vec![], &standby),
+    ] {
+        let mut blocks = client.export_blocks(ExportBlocksRequest {
+            to_height: Some(1),
+            ..ExportBlocksRequest::default()
+        });
+        for server in failing_servers {
+            let (_, responder) = server.exports.accept_call().await;
+            responder.send(Err(Status::out_of_range("pruned"))).unwrap();
+        }
+        answer_call(&server.exports, prove_block(1)).await;
+        assert_eq!(wait_for(blocks.recv()).await.unwrap().unwrap().height, 1);
+        assert_eq!(wait_for(blocks.recv()).await.unwrap(), None);
+    }
+}
+
 fn create_follow_request() -> ExportBlocksRequest {
     ExportBlocksRequest {
         follow: true,
