@@ -10,6 +10,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -26,6 +27,7 @@ from .record import EventWriter, Report, get_time_ms, load_record
 from .recorder import DRAIN_TIMEOUT_S, Recorder
 from .rehearsal import run_rounds, start_hosts
 from .schedule import SERVER_HOSTS, load_schedule, prepare_run
+from .upgrade import UpgradeCheck
 
 # The time for `rubicon bench` to connect and set its forwarding rules.
 SETUP_DELAY_MS = 10_000
@@ -83,6 +85,7 @@ def record_run(
     urls = [entry["api_url"] for entry in topology if entry["role"]["kind"] == "gateway"]
     recorder = Recorder(urls, binary, writer, parameters.seed, directory / "chain")
     with ExitStack() as stack:
+        stack.callback(recorder.relay.stop_relay)
         executor = stack.enter_context(ThreadPoolExecutor(4))
         stop = threading.Event()
         stack.callback(stop.set)
@@ -138,16 +141,19 @@ def parse_arguments() -> argparse.Namespace:
     short = commands.add_parser("short", help="like local, but small and without checks of delays")
     prepare = commands.add_parser("prepare", help="create a schedule's chain for several machines")
     rehearse = commands.add_parser("rehearse", help="run a schedule on this machine, and check")
+    upgrade = commands.add_parser("upgrade", help="upgrade an earlier release's chain, and check")
     record = commands.add_parser("record", help="record a prepared chain")
     check = commands.add_parser("check", help="check a record")
     alter = commands.add_parser("alter", help="require the check to fail on altered records")
     logs = commands.add_parser("logs", help="check the servers' logs of a run on several machines")
-    for command in (local, short, rehearse, prepare, record, check, alter):
+    for command in (local, short, rehearse, upgrade, prepare, record, check, alter):
         command.add_argument("directory", type=resolve_path, help="the run's directory")
     logs.add_argument("directory", type=resolve_path, help="has every host's log directory")
-    for command in (local, short, rehearse, prepare, record):
+    for command in (local, short, rehearse, upgrade, prepare, record):
         command.add_argument("--binary", type=resolve_path, required=True, help="of rubicon")
-    local.add_argument("--seed", type=int, required=True)
+    upgrade.add_argument("--old-binary", type=resolve_path, required=True, help="of 0.6.0")
+    for command in (local, upgrade):
+        command.add_argument("--seed", type=int, required=True)
     local.add_argument("--duration-s", type=int, default=120)
     local.add_argument("--rate", type=int, default=500, help="background payments per second")
     local.add_argument("--burst-rate", type=int, default=0, help="the same in overload bursts")
@@ -157,8 +163,10 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--floods", action="store_true", help="flood the chain's ports throughout")
     local.add_argument("--revisions-at-s", type=float, nargs="+", default=[], help="change the fee")
     local.add_argument("--member-changes", action="store_true", help="one in each round of faults")
+    local.add_argument("--sites", action="store_true", help="five, which fail one at a time")
+    local.add_argument("--large-state", action="store_true", help="two shards of 100,000 accounts")
     local.set_defaults(extended_traffic=True, gateway_count=2)
-    for command in (local, short, rehearse):
+    for command in (local, short, rehearse, upgrade):
         command.add_argument("--port", type=int, default=13700, help="the first of 600 on loopback")
     for command in (prepare, rehearse):
         command.add_argument("--schedule", type=Path, required=True, help="in checks/schedules")
@@ -184,6 +192,10 @@ def run_command(arguments: argparse.Namespace) -> bool:
             return True
         case "alter":
             return check_alterations(record_directory)
+        case "upgrade":
+            binaries = arguments.old_binary, arguments.binary
+            parameters = replace(SHORT_RUN, seed=arguments.seed)
+            report = UpgradeCheck(binaries, directory, parameters, arguments.port).run_check()
         case "logs":
             report = Report()
             check_logs(directory, report)

@@ -34,6 +34,10 @@ def find_answer(record: Record, kind: str) -> Json:
     return next(a for a in answers if any(a.get(name) not in (None, [], "0") for name in fields))
 
 
+def find_page(record: Record, kind: str) -> Json:
+    return next(event for event in record.events[kind] if event["entries"])
+
+
 def change_final_answer(record: Record) -> None:
     event = find_result(record, "expired")
     record.events["result"].append({**event, "answer": {**event["answer"], "status": "superseded"}})
@@ -181,6 +185,10 @@ ALTERATIONS: list[tuple[str, Callable[[Record], object]]] = [
     ("members", lambda r: r.events["end"][0]["status"].update(has_pending_epoch=True)),
     ("refusal", refuse_genuine_payment),
     ("subscription", lambda r: find_answer(r, "subscription")["entries"].pop(0)),
+    ("feed", lambda r: find_page(r, "feed")["entries"].pop()),
+    ("feed", lambda r: r.events["feed"].append(find_page(r, "feed"))),
+    ("feed", lambda r: find_page(r, "feed").update(complete_before_ms=2**62)),
+    ("relay", lambda r: r.events["relay"].append({"entries": [], "retracted_height": 0})),
     ("throttle", lambda r: r.blocks[0][-1]["header"]["progress"].update(is_shard_congested=True)),
     ("stream_results", lambda r: find_stream(r)["results"].pop()),
     ("stream_results", lambda r: find_stream(r)["results"].append(find_stream(r)["results"][0])),

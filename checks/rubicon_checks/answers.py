@@ -10,6 +10,8 @@ from .record import DEBITED_STATUSES, FINAL_STATUSES, Record, Report
 from .statements import check_statement, list_entries
 from .timing import compute_max_slew_ms
 
+# A process that restarts with a stepped wall clock estimates chain time from its peers' answers.
+MAX_CLOCK_ESTIMATE_ERROR_MS = 100
 GRPC_REQUESTS = ("stream", "grpc_status")
 HTTP_CODES = {"settled": 200, **dict.fromkeys(["bounced", "failed", "expired", "superseded"], 422)}
 REFUSAL_CODES = {
@@ -150,6 +152,7 @@ class AnswerChecker:
             self.require(is_covered, "settled_early", payment_id, answer, "credited", last_height)
         certified_at_ms = max(entry.block["certified_at_ms"] for entry in reported)
         slew_ms = math.ceil(compute_max_slew_ms(self.events["clock_step"], at_ms))
+        slew_ms += MAX_CLOCK_ESTIMATE_ERROR_MS * bool(self.events["clock_step"])
         self.report.track_maximum("max_certificate_lead_ms", certified_at_ms - at_ms)
         is_after = at_ms + self.clock_skew_ms + slew_ms >= certified_at_ms
         self.require(is_after, "settled_early", payment_id, answer, at_ms, "<", certified_at_ms)

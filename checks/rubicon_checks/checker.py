@@ -2,6 +2,7 @@
 
 from .admin import check_alarms, check_readiness
 from .answers import AnswerChecker
+from .feed import check_feeds
 from .ledger import Ledger
 from .record import Record, Report
 from .stream_answers import check_streams
@@ -22,6 +23,7 @@ def check_record(record: Record, clock_skew_ms: int = 0) -> Report:
     ledger = Ledger(record, report)
     ledger.replay_blocks()
     AnswerChecker(record, ledger, report, clock_skew_ms).check_answers()
+    check_feeds(record, ledger, report)
     check_streams(record, report)
     check_alarms(record, report)
     if not record.events["traffic"][0]["is_short"]:

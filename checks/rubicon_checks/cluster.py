@@ -3,18 +3,33 @@
 import shutil
 import signal
 import subprocess
+import threading
+from contextlib import suppress
 from pathlib import Path
 
 from .admin import call_admin
 from .damage import set_archive_available
 from .inputs import RunParameters, create_chain, read_topology
 from .payments import Json
+from .record import wait_until
+
+# Between the sites of `workloads/continent.toml`.
+SITE_ROUND_TRIPS_MS = {
+    "virginia": [2, 12, 25, 60, 65],
+    "ohio": [12, 2, 20, 50, 50],
+    "iowa": [25, 20, 2, 40, 45],
+    "california": [60, 50, 40, 2, 22],
+    "oregon": [65, 50, 45, 22, 2],
+}
+PORTS_PER_SITE = 100
 
 
 class Node:
     def __init__(self, binary: Path, chain_directory: Path, entry: Json) -> None:
         self.name: str = entry["name"]
         self.role: str = entry["role"]["kind"]
+        self.is_replica = self.role in ("collator", "verifier")
+        self.site: str = entry.get("site", "")
         self.admin_address: str = entry["admin_address"]
         self.directory = chain_directory / "nodes" / self.name
         self.data_directory = self.directory / "data"
@@ -26,6 +41,21 @@ class Node:
         command = [str(self.binary), self.role, "--config", str(self.directory / "config.toml")]
         with (self.directory / "log").open("ab") as log:
             self.process = subprocess.Popen(command, stdout=log, stderr=log)
+        if self.site and self.is_replica:
+            threading.Thread(target=self.delay_links, daemon=True).start()
+
+    def delay_links(self) -> None:
+        """Gives up if the process is killed again before its admin port opens."""
+        with suppress(TimeoutError):
+            self.set_hooks({})
+
+    def set_hooks(self, faults: Json) -> None:
+        """Replaces the fault hooks' settings, apart from the delays between sites."""
+        round_trips_ms = zip(
+            SITE_ROUND_TRIPS_MS, SITE_ROUND_TRIPS_MS.get(self.site, []), strict=False
+        )
+        body = {"site_delays_us": {site: 500 * ms for site, ms in round_trips_ms}, **faults}
+        wait_until(lambda: self.call_admin("/faults", body), 10, f"{faults} of {self.name}")
 
     def kill_process(self) -> None:
         self.process.kill()
@@ -57,9 +87,14 @@ def start_cluster(
     binary: Path, directory: Path, parameters: RunParameters, first_port: int
 ) -> list[Node]:
     """Creates a chain in `directory`, and starts its processes."""
-    host_list = (
-        f'[[host]]\nname = "local"\naddress = "127.0.0.1"\nfirst_port = {first_port}\n'
-        f"cores = {2 if parameters.is_short else 6}\ndisk_budget_mib = 8\n"
+    settings = f"cores = {2 if parameters.is_short or parameters.sites else 6}\n"
+    settings += f"disk_budget_mib = {2 if parameters.large_state else 8}\n"
+    host_list = "".join(
+        f'[[host]]\nname = "{name}"\naddress = "127.0.0.1"\n{settings}'
+        f"first_port = {first_port + PORTS_PER_SITE * index}\n"
+        + f'site = "{name}"\n'
+        * parameters.sites
+        for index, name in enumerate(SITE_ROUND_TRIPS_MS if parameters.sites else ["local"])
     )
     create_chain(binary, directory, parameters, host_list, "--enable-fault-hooks")
     set_archive_available(directory / "chain", True)

@@ -29,6 +29,11 @@ def damage_files(data_directory: Path, generator: random.Random) -> None:
     damage_sample([path for path in data_directory.rglob("*") if path.is_file()], generator)
 
 
+def damage_saved_states(data_directory: Path, generator: random.Random) -> None:
+    patterns = ("addresses.*", "snapshot.*", "changes.*")
+    damage_sample([path for name in patterns for path in data_directory.glob(name)], generator)
+
+
 def damage_sample(paths: list[Path], generator: random.Random) -> None:
     """Overwrites, truncates or deletes up to four of the files at `paths`."""
     for path in generator.sample(sorted(paths), min(len(paths), generator.randint(1, 4))):

@@ -5,15 +5,20 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .cluster import Node
-from .damage import damage_archive, damage_files, set_archive_available
+from .damage import damage_archive, damage_files, damage_saved_states, set_archive_available
 from .inputs import RunParameters
 from .member_changes import MemberChanger
 from .processes import wait_for_epoch
 from .record import EventWriter, get_time_ms, wait_until
 from .recovery import restore_and_recover
+from .sites import SiteFaultInjector
 
 PROCESS_FAULTS = ["kill", "kill_twice", "pause"]
 DISK_FAULTS = ["wipe", "rollback", "damage"]
+# With a large state. A long outage lets the peers prune the missed blocks.
+STATE_FAULTS = ["kill_at_save", "long_outage"]
+LONG_OUTAGE_S = 45
+SAVE_TIMEOUT_S = 15
 SLICE_FAULTS = ["delay", "drop"]
 CLOCK_STEPS_MS = [-86_400_000, -30_000, 3000, 8000, 1_800_000, 86_400_000]
 QUIET_PERIOD_S = 9
@@ -32,7 +37,7 @@ class FaultInjector:
 
     @property
     def replicas(self) -> list[Node]:
-        return [node for node in self.nodes if node.role in ("collator", "verifier")]
+        return [node for node in self.nodes if node.is_replica]
 
     def run_rounds(self) -> None:
         """Runs random rounds, and one quorum restore after a third of the traffic."""
@@ -53,6 +58,8 @@ class FaultInjector:
                 self.step_clocks(stepped, self.random.choice(CLOCK_STEPS_MS))
                 if self.parameters.member_changes:
                     self.run_round_with_change()
+                elif self.parameters.sites:
+                    SiteFaultInjector(self.nodes, self.writer, self.random).run_round()
                 else:
                     self.run_round(self.draw_round())
             time.sleep(quiet_period_s)
@@ -120,20 +127,30 @@ class FaultInjector:
             if node.role == "collator":
                 actions += DISK_FAULTS * 2 + SLICE_FAULTS
             elif node.role == "archiver":
-                actions += ["archive_outage", "archive_damage"] * 3
+                # With a large state, the replicas prune at once what the only archive has.
+                can_refill = not self.parameters.large_state
+                actions += ["archive_outage", *["archive_damage"] * can_refill] * 3
             elif node.role == "indexer" or (node.role == "verifier" and remaining_disk_losses):
                 actions += DISK_FAULTS * 2
+            if self.parameters.large_state and node.is_replica:
+                actions += STATE_FAULTS + ["damage"] * 3 * ("damage" in actions)
             plan[node] = self.random.choice(actions)
             remaining_disk_losses -= node.role == "verifier" and plan[node] in DISK_FAULTS
         return plan
 
     def inject_fault(self, node: Node, action: str, seed: float) -> None:
         generator = random.Random(seed)
-        if action != "kill_at_epoch":
+        if action == "kill_at_save":
+            deadline = time.monotonic() + SAVE_TIMEOUT_S
+            while not any(node.data_directory.glob("*.partial")) and time.monotonic() < deadline:
+                time.sleep(0.001)
+        elif action != "kill_at_epoch":
             time.sleep(generator.uniform(0, 4))
         elif not wait_for_epoch([node.directory / "log"]):
             self.writer.write_event("error", message=f"{node.name} entered no epoch")
         start_ms, duration_s = get_time_ms(), generator.choice([0.1, 0.7, 1.5, 3, 6])
+        if action == "long_outage":
+            duration_s = LONG_OUTAGE_S
         if action == "pause":
             node.set_paused(True)
             time.sleep(duration_s)
@@ -150,7 +167,9 @@ class FaultInjector:
                 node.erase_data()
             if action == "rollback":
                 node.restore_data()
-            if action == "damage":
+            if action == "damage" and self.parameters.large_state and node.is_replica:
+                damage_saved_states(node.data_directory, generator)
+            elif action == "damage":
                 damage_files(node.data_directory, generator)
             if action == "archive_damage":
                 damage_archive(self.chain_directory, generator)
@@ -164,10 +183,7 @@ class FaultInjector:
 
     def apply_hook(self, node: Node, action: str, duration_s: float) -> None:
         shards = list(range(sum(node.role == "collator" for node in self.nodes)))
-        healthy = {"partitioned": False, "slices": []}
         slices = {"action": action, "shards": shards, "from_shards": shards[::2]}
-        change = {"partitioned": True} if action == "partition" else {"slices": [slices]}
-        description = f"{action} hook of {node.name}"
-        wait_until(lambda: node.call_admin("/faults", {**healthy, **change}), 10, description)
+        node.set_hooks({"partitioned": True} if action == "partition" else {"slices": [slices]})
         time.sleep(duration_s)
-        wait_until(lambda: node.call_admin("/faults", healthy), 10, description)
+        node.set_hooks({})

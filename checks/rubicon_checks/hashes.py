@@ -1,6 +1,7 @@
 """Recomputes a header's hashes from the replay, as docs/block-format.md specifies them."""
 
 import struct
+from collections import defaultdict
 from collections.abc import Iterable
 from itertools import groupby
 from pathlib import Path
@@ -156,26 +157,6 @@ def compute_key(address: bytes) -> int:
     return state * KEY_MULTIPLIER % 2**64 >> 32
 
 
-def hash_buckets(addresses: list[bytes]) -> list[bytes]:
-    """Returns the leaves of the index of `addresses`, which are in order of creation."""
-    buckets = [b""] * count_buckets(len(addresses))
-    modulus = 1 << (len(buckets) - 1).bit_length()
-    entries = ((compute_key(address), address, index) for index, address in enumerate(addresses))
-    for key, _, index in sorted(entries):
-        bucket_index = key % modulus if key % modulus < len(buckets) else key % (modulus // 2)
-        buckets[bucket_index] += struct.pack("<II", index, key)
-    return [blake3(bucket).digest() for bucket in buckets]
-
-
-def compute_column_root(leaves: list[bytes], chunk_level: int) -> bytes:
-    nodes, level = b"".join(leaves), 0
-    while len(nodes) > 32 or level < chunk_level:
-        inputs = (nodes[offset : offset + 128] for offset in range(0, len(nodes), 128))
-        nodes = b"".join(blake3(children.ljust(128, b"\0")).digest() for children in inputs)
-        level += 1
-    return nodes or ZERO_HASH
-
-
 def hash_accounts(encodings: list[bytes]) -> bytes:
     """Returns the leaf of up to 16 accounts."""
     leaf = b"".join(encoding[1:17] for encoding in encodings).ljust(16 * LEAF_ACCOUNT_COUNT, b"\0")
@@ -186,26 +167,73 @@ def hash_accounts(encodings: list[bytes]) -> bytes:
     return blake3(leaf).digest()
 
 
+class Column:
+    """A tree in which a parent is the hash of four nodes. Only changed paths are hashed again."""
+
+    def __init__(self, chunk_level: int) -> None:
+        self.chunk_level = chunk_level
+        self.levels: defaultdict[int, dict[int, bytes]] = defaultdict(dict)
+
+    def update_root(self, changed_leaves: dict[int, bytes]) -> bytes:
+        self.levels[0].update(changed_leaves)
+        changed_indexes, level = set(changed_leaves), 0
+        while len(nodes := self.levels[level]) > 1 or level < self.chunk_level:
+            changed_indexes, level = {index // 4 for index in changed_indexes}, level + 1
+            # A new level also lacks the parent of the previous root.
+            for index in changed_indexes | ({0} if nodes and not self.levels[level] else set()):
+                children = (nodes.get(4 * index + offset, ZERO_HASH) for offset in range(4))
+                self.levels[level][index] = blake3(b"".join(children)).digest()
+        return nodes.get(0, ZERO_HASH)
+
+
 class StateTree:
     """One shard's encoded accounts, in order of creation."""
 
     def __init__(self) -> None:
-        self.encodings: dict[str, bytes] = {}
-        self.addresses: list[bytes] = []
-        # The roots of the addresses and of the index, or None after a new account.
-        self.address_roots: bytes | None = None
+        self.indexes: dict[str, int] = {}
+        self.encodings: list[bytes] = []
+        # Each entry is a key, an address and its index.
+        self.buckets: list[list[tuple[int, bytes, int]]] = []
+        self.columns = Column(5), Column(7), Column(4)
+        self.changed_leaves: set[int] = set()
+        self.new_addresses: dict[int, bytes] = {}
+        self.changed_buckets: set[int] = set()
 
     def set_account(self, address: str, encoding: bytes) -> None:
-        if address not in self.encodings:
-            self.addresses.append(decode_address(address))
-            self.address_roots = None
-        self.encodings[address] = encoding
+        index = self.indexes.setdefault(address, len(self.encodings))
+        if index == len(self.encodings):
+            self.add_address(decode_address(address), index)
+        self.encodings[index : index + 1] = [encoding]
+        self.changed_leaves.add(index // LEAF_ACCOUNT_COUNT)
+
+    def add_address(self, address: bytes, index: int) -> None:
+        self.new_addresses[index] = address
+        entries, count = [(compute_key(address), address, index)], count_buckets(index + 1)
+        modulus = 1 << (count - 1).bit_length()
+        if count > len(self.buckets):
+            self.buckets.append([])
+            # The new bucket takes some entries of this one.
+            split_index = count - 1 - modulus // 2
+            entries, self.buckets[split_index] = entries + self.buckets[split_index], []
+            self.changed_buckets |= {split_index, count - 1}
+        for entry in entries:
+            bucket_index = entry[0] % (modulus if entry[0] % modulus < count else modulus // 2)
+            self.buckets[bucket_index].append(entry)
+            self.changed_buckets.add(bucket_index)
+
+    def hash_bucket(self, bucket_index: int) -> bytes:
+        entries = sorted(self.buckets[bucket_index])
+        return blake3(b"".join(struct.pack("<II", i, key) for key, _, i in entries)).digest()
 
     def compute_root(self) -> bytes:
-        if self.address_roots is None:
-            index_root = compute_column_root(hash_buckets(self.addresses), 4)
-            self.address_roots = compute_column_root(self.addresses, 7) + index_root
-        encodings = list(self.encodings.values())
-        starts = range(0, len(encodings), LEAF_ACCOUNT_COUNT)
-        leaves = [hash_accounts(encodings[start : start + LEAF_ACCOUNT_COUNT]) for start in starts]
-        return blake3(compute_column_root(leaves, 5) + self.address_roots).digest()
+        count = LEAF_ACCOUNT_COUNT
+        changes = (
+            {
+                index: hash_accounts(self.encodings[index * count : (index + 1) * count])
+                for index in self.changed_leaves
+            },
+            self.new_addresses,
+            {index: self.hash_bucket(index) for index in self.changed_buckets},
+        )
+        self.changed_leaves, self.new_addresses, self.changed_buckets = set(), {}, set()
+        return blake3(b"".join(map(Column.update_root, self.columns, changes))).digest()

@@ -15,7 +15,6 @@ from .payments import (
     derive_funded_wallets,
 )
 
-BACKGROUND_ACCOUNT_COUNT = 2000
 # A burst takes the seconds from BURST_START_S to BURST_END_S of each whole BURST_PERIOD_S.
 BURST_START_S, BURST_END_S, BURST_PERIOD_S = 40, 60, 120
 # In extended traffic, the hot account moves to the next of these after each period.
@@ -41,6 +40,12 @@ class RunParameters:
     """For `local`: each round of faults overlaps a change of members."""
     floods: bool = False
     """Runs `floods.py` throughout the traffic. That excuses no delay."""
+    sites: bool = False
+    """For `local`: the chain has five sites, and each round of faults fails whole ones."""
+    large_state: bool = False
+    """For `local`: shards so large that they have several chunks, and use change files."""
+    has_controller: bool = True
+    """False for a release before 0.7.0."""
     max_clock_lag_s: int = 0
     """How far the wall clock of a gateway's host is ever set back."""
     max_outage_s: int = 0
@@ -50,7 +55,12 @@ class RunParameters:
 
     @property
     def shard_count(self) -> int:
-        return 2 if self.is_short else 8
+        return 2 if self.is_short or self.large_state else 8
+
+    @property
+    def account_count(self) -> int:
+        """The accounts of the background load."""
+        return 200_000 if self.large_state else 2000
 
     @property
     def validator_count(self) -> int:
@@ -117,7 +127,7 @@ def write_inputs(directory: Path, parameters: RunParameters) -> None:
 name = "background"
 seed = {parameters.seed}
 shards = {shard_count}
-accounts = {BACKGROUND_ACCOUNT_COUNT}
+accounts = {parameters.account_count}
 validators = {parameters.validator_count}
 execution_rounds = {parameters.execution_rounds}
 
@@ -158,13 +168,14 @@ def create_chain(
         f"--validators {parameters.validator_count} --committee-size {parameters.committee_size} "
         f"--gateways {parameters.gateway_count} "
         f"--seed {parameters.seed} --execution-rounds {parameters.execution_rounds} "
-        f"--test-chain --accounts {BACKGROUND_ACCOUNT_COUNT} --balances balances.csv --fee 3 "
-        "--limits limits.toml"
+        f"--test-chain --accounts {parameters.account_count} --balances balances.csv "
+        "--fee 3 --limits limits.toml"
     )
     command = [str(binary), *arguments.split(), *options]
     wallets = derive_funded_wallets(parameters.seed)
     command += ["--issuer", wallets[ISSUER_INDEX].address]
-    command += ["--controller", derive_controller(parameters.seed).address]
+    if parameters.has_controller:
+        command += ["--controller", derive_controller(parameters.seed).address]
     command += ["--fee-account", wallets[FEE_ACCOUNT_INDEX].address]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
 

@@ -103,6 +103,9 @@ class Ledger:
         self.queues: list[dict[str, deque[tuple[QueueKey, int, Json]]]] = [{} for _ in shards]
         self.by_account: defaultdict[str, list[Entry]] = defaultdict(list)
         self.by_payment: defaultdict[str, list[Entry]] = defaultdict(list)
+        self.entries: list[Entry] = []
+        # By payment id: its `reference` and `reference_hex`.
+        self.references: dict[str, tuple[str | None, str | None]] = {}
         self.last_lts: dict[str, int] = {}
         self.fees = 0
         # By fee pool: the `total_fees` of its shard's last replayed block.
@@ -242,6 +245,7 @@ class Ledger:
             is_authentic &= compute_id(payment) == payment_id and has_valid_signature(payment)
             self.report.require(is_authentic, "signature", context, payment)
             self.report.statistics[f"action_{action}"] += 1
+            self.references[payment_id] = payment.get("reference"), payment.get("reference_hex")
             effect, emissions = apply_payment(self.config, block, account, payment)
             self.fees += effect.fee
             outcome, fee = effect.outcome, effect.fee
@@ -274,6 +278,7 @@ class Ledger:
             fields = address, payment_id, kind, min(amount, MAX_AMOUNT), outcome, lt, block
             change = account.balance - previous_balance
             entry = Entry(*fields, source.get("emitted_lt", 0), fee, change, account.balance)
+            self.entries.append(entry)
             self.by_account[address].append(entry)
             self.by_payment[payment_id].append(entry)
 

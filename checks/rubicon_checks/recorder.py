@@ -19,6 +19,7 @@ import grpc
 from .client import RecordingClient, join_pages
 from .delegated_traffic import DELEGATED_CLIENT_COUNTS, DelegatedShapes
 from .extended_traffic import EXTENDED_CLIENT_COUNTS
+from .feed import FeedSubscriber, RelayRunner
 from .grpc_client import GrpcClient
 from .hashes import read_opening_accounts
 from .inputs import RunParameters
@@ -137,7 +138,8 @@ class Recorder:
         self.shared = SharedState(client, chain, genesis, seed, self.wallets)
         self.followers = [BlockFollower(self.shared, n) for n in range(chain["shard_count"])]
         self.subscribers = [AccountSubscriber(client, a) for a in self.shared.hot_accounts[:2]]
-        for thread in [*self.followers, *self.subscribers]:
+        self.feed, self.relay = FeedSubscriber(client), RelayRunner(client, chain["chain_id"], seed)
+        for thread in [*self.followers, *self.subscribers, self.feed, self.relay]:
             thread.start()
 
     def connect_grpc(self, url: str) -> GrpcClient:
@@ -196,6 +198,7 @@ class Recorder:
 
     def finish_record(self) -> None:
         """Waits until the chain is idle, and reads every account and payment again."""
+        self.relay.is_draining = True
         try:
             self.wait_until_idle()
             self.read_final_state()
@@ -203,9 +206,11 @@ class Recorder:
             for subscriber in self.subscribers:
                 shard = get_shard(subscriber.address, len(self.followers))
                 subscriber.record_entries(self.followers[shard].height)
+            self.wait_for_feeds()
             self.writer.write_event("end", status=self.client.send_request("/v1/status")[1])
         except TimeoutError as error:
             self.writer.write_event("error", message=str(error))
+        self.feed.is_stopped = True
         for follower in self.followers:
             follower.is_stopped = True
         with ThreadPoolExecutor(4) as executor:
@@ -226,6 +231,13 @@ class Recorder:
             )
 
         wait_until(is_idle, DRAIN_TIMEOUT_S, "draining")
+
+    def wait_for_feeds(self) -> None:
+        """Waits until the feed has passed the recorded blocks, and the relay has its last entry."""
+        end_ms = max(times[-1] for times in self.shared.block_times_ms)
+        wait_until(lambda: self.feed.complete_before_ms > end_ms, DRAIN_TIMEOUT_S, "the feed")
+        last_id = self.feed.last_entry_id
+        wait_until(lambda: self.relay.last_entry_id == last_id, DRAIN_TIMEOUT_S, "the relay")
 
     def read_final_state(self) -> None:
         client = self.client

@@ -73,10 +73,11 @@ class LocalHost(Host):
 
 
 def has_open_files(process_id: int) -> bool:
+    """The main thread of a killed process can end before the others, which share its files."""
     try:
-        return bool(os.listdir(f"/proc/{process_id}/fd"))
+        return any(map(os.listdir, Path(f"/proc/{process_id}/task").glob("*/fd")))
     except OSError:
-        return False
+        return Path(f"/proc/{process_id}").exists()
 
 
 @contextmanager
@@ -97,6 +98,8 @@ def run_rounds(directory: Path, hosts: list[LocalHost], writer: EventWriter) -> 
             for step in steps:
                 time.sleep(max(start_s + step["at_s"] - time.monotonic(), 0))
                 times_ms.append(get_time_ms())
+                if step["action"] == "step_clock":
+                    writer.write_event("clock_step", nodes=[], offset_ms=step["offset_s"] * 1000)
                 list(executor.map(LocalHost.apply_step, hosts, [step] * len(hosts)))
             if any(step["action"] not in INSTANT_ACTIONS for step in steps):
                 writer.write_event("fault", start_ms=times_ms[0])
