@@ -64,7 +64,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Site collectors](site-collectors.md) | Assembling certificates in every site |
 | [Anchored timeouts](anchored-timeouts.md) | When a proposal is due, and the length of a term |
 | [Leader schedule](leader-schedule.md) | One view per leader, and which validators do not lead |
-| [Optimistic proposal](optimistic-proposal.md) | Why a leader still waits for the tick votes |
+| [Optimistic proposal](optimistic-proposal.md) | How a leader proposes before the tick votes, although owners may withhold blocks |
 | [Consensus vote durability](consensus-vote-durability.md) | Which votes are synced, and where |
 | [Lost votes](lost-votes.md) | No conflicting vote after a lost disk |
 | [Shard ownership](shard-ownership.md) | When a shard changes its owner |

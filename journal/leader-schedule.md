@@ -89,9 +89,9 @@ Across regions, validators with equal delays replace each other in most windows,
 - A failed probe of the current leader used to be ignored. It now ends the wait, but not during the first round after a start, when the others may be starting too.
 - At a round trip of 800 ms, views were nullified although the estimate was right. The first guess was a missing sample. In fact the network calls a peer unreachable after 700 ms of silence, and only a stable leader had never been silent.
 
-## What stands in the way
+## What stood in the way
 
-With a heavy load and a central site down, p99 stays near 2,900 ms. A block that [names a height early](early-master-ref.md) is executed once that height is final. So execution, the tick votes, the proposal and two rounds of votes must together fit in a tick.
+[Optimistic proposals](optimistic-proposal.md) have since removed this limit. With a heavy load and a central site down, p99 stays near 2,900 ms. A block that [names a height early](early-master-ref.md) is executed once that height is final. So execution, the tick votes, the proposal and two rounds of votes must together fit in a tick.
 Without Virginia those four hops take 435 to 520 ms, which leaves 80 to 165 ms for execution and syncs. Beyond that, each block is later than its parent until one skips a height.
 
 | Tried, with Virginia down | Medium | `--work-per-ms 9` |

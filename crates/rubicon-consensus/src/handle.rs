@@ -10,7 +10,8 @@ use rubicon_network::Channel;
 use rubicon_runtime::Priority;
 use rubicon_store::Store;
 use rubicon_types::{
-    ConfigError, Epoch, Header, MemberSet, SecretKey, ShardSet, SignedConfigChange, encode,
+    ConfigError, Epoch, Hash, Header, MemberSet, SecretKey, ShardId, ShardSet, SignedConfigChange,
+    encode,
 };
 use tokio::sync::{mpsc, watch};
 
@@ -31,6 +32,16 @@ const MAX_QUEUED_OWNER_EVENTS: usize = 1024;
 pub struct Voter(Mailbox);
 
 impl Voter {
+    /// Reports that the caller has the parent and all batches of the sealed proposal `proposal_hash`, and will
+    /// execute it. A leader can then propose the block before its votes arrive.
+    pub fn report_received_block(&self, shard: ShardId, tick_ms: u64, proposal_hash: Hash) {
+        self.0.send_event(Event::BlockReceived {
+            shard,
+            tick_ms,
+            proposal_hash,
+        });
+    }
+
     /// Votes for the block with `header`. The caller must have re-executed the block, checked its
     /// signatures and stored it durably.
     pub fn report_stored_block(&self, header: &Header) {

@@ -61,6 +61,7 @@ use mailbox::Mailbox;
 use record::{MASTER_SHARD, RecordKind, read_record};
 use runner::EpochRunner;
 
+pub use machine::STORED_BLOCK_LOG_TARGET;
 pub use message::{decode_tick_vote, decode_vote, is_epoch_end_proposal};
 
 pub use offline::{

@@ -1,13 +1,13 @@
 //! The service's channels and their Borsh-encoded messages.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_master::{
     CompactBlock, FinalMasterBlock, LatenessReport, MasterBlock, MasterState, ProvenBlock,
     QuorumCertificate, TickVote, VoteSubject,
 };
-use rubicon_types::{Hash, Header, Signature, decode};
+use rubicon_types::{Hash, Header, ShardId, Signature, decode};
 
 use crate::waiting::WaitReason;
 
@@ -31,7 +31,11 @@ pub(crate) enum ConsensusMessage {
     CompactProposal(Vote, Box<CompactBlock>, Vec<u16>),
     /// A window, and the origin's report for it.
     LatenessReport(u64, LatenessReport),
+    Receipts(Receipts),
 }
+
+/// For each shard, the hash of the last sealed proposal whose inputs the origin has, and which it expects to store soon.
+pub(crate) type Receipts = BTreeMap<ShardId, Hash>;
 
 /// From the leader and the collectors to collators.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -99,7 +103,9 @@ pub fn decode_vote(payload: &[u8]) -> Option<VoteSubject> {
         | ConsensusMessage::CompactProposal(vote, ..)
         | ConsensusMessage::CollectedVote(vote)
         | ConsensusMessage::BroadcastVote(vote) => Some(vote.subject),
-        ConsensusMessage::Certificate(_) | ConsensusMessage::LatenessReport(..) => None,
+        ConsensusMessage::Certificate(_)
+        | ConsensusMessage::LatenessReport(..)
+        | ConsensusMessage::Receipts(_) => None,
     }
 }
 

@@ -6,7 +6,7 @@
 //!    If a block is late to become final, they send its owner a [`SupportReport`].
 //! 3. The leader's mempool says when to propose a [`MasterBlock`] and what goes in it.
 //! 4. A validator accepts the proposal if [`MasterState::apply`] succeeds and [`Committees`] accepts
-//!    its signatures. A follower of final blocks needs only the former.
+//!    its signatures, and once it has stored the [`OptimisticBlocks`] itself. A follower of final blocks needs only the former.
 //! 5. Collators derive [`Congestion`] from the final [`MasterState`], and enforce it with a [`Throttle`].
 
 mod bitmap;
@@ -40,6 +40,7 @@ mod statement_pool;
 mod stored_blocks;
 mod sync_statement;
 mod throttle;
+mod tick_timer;
 mod tick_vote;
 mod tick_vote_pool;
 mod timing;
@@ -63,7 +64,7 @@ pub use fork::{ForkDetector, ForkEvidence, ProvenBlock};
 pub use forwarders::ForwarderTable;
 pub use handover::{EpochEnd, Handover};
 pub use live_time::LiveClock;
-pub use mempool::Mempool;
+pub use mempool::{Mempool, OptimisticBlocks};
 pub use outages::{MAX_ANCESTOR_TIMES, MAX_OUTAGES, Outages};
 pub use owner_event::{OwnerEvent, SupportReport};
 pub use ownership::{Failover, OVERLOAD_TIMEOUT_MS, ReadinessEffect, STALE_MASTER_REF_MS};
@@ -77,6 +78,7 @@ pub use state_proof::StateProof;
 pub use stored_blocks::StoredBlocks;
 pub use sync_statement::{RunId, SyncStatement};
 pub use throttle::Throttle;
+pub use tick_timer::TickTimer;
 pub use tick_vote::{BlockKey, BlockSet, BundledVote, TickVote, TickVoteBundle};
 pub use timing::{TIMING, Timing};
 pub use upgrade::OldChainEnd;

@@ -15,6 +15,15 @@ use crate::{
 /// A master block must fit into a message of 8 MiB, with up to 2 MiB of failover votes and its other evidence.
 const MAX_HEADERS_AND_VOTES_BYTES: usize = 5 << 20;
 
+/// The blocks that a leader proposes without waiting for their tick votes (`journal/optimistic-proposal.md`).
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct OptimisticBlocks {
+    /// When the leader stored each block, on the chain clock. Each committee must have every validator.
+    pub stored_at_ms: BTreeMap<BlockKey, u64>,
+    /// Exactly a quorum of validators, each of which has the inputs of every one of the blocks.
+    pub receivers: SignerSet,
+}
+
 /// Decides when the leader proposes, and what.
 ///
 /// It holds only verified votes and statements: check whether one is needed, verify it with
@@ -24,6 +33,7 @@ const MAX_HEADERS_AND_VOTES_BYTES: usize = 5 << 20;
 pub struct Mempool {
     pub(crate) shards: Vec<PendingShard>,
     tick_votes: TickVotePool,
+    optimistic_blocks: OptimisticBlocks,
     config_change: Option<Arc<SignedConfigChange>>,
     pub(crate) statements: StatementPool,
 }
@@ -38,6 +48,7 @@ impl Mempool {
         Self {
             shards: vec![PendingShard::default(); genesis.shard_count().into()],
             tick_votes: TickVotePool::default(),
+            optimistic_blocks: OptimisticBlocks::default(),
             config_change: None,
             statements: StatementPool::default(),
         }
@@ -84,10 +95,31 @@ impl Mempool {
         Some((shard, hash))
     }
 
+    /// Replaces the optimistic blocks. Like any other, each is proposed only with its owner's header.
+    pub fn set_optimistic_blocks(
+        &mut self,
+        config: &BaseConfig,
+        blocks: OptimisticBlocks,
+        now_ms: u64,
+    ) {
+        let list_keys =
+            |blocks: &OptimisticBlocks| BlockSet::from_iter(blocks.stored_at_ms.keys().copied());
+        let changed_blocks = &list_keys(&self.optimistic_blocks) ^ &list_keys(&blocks);
+        self.optimistic_blocks = blocks;
+        for block in &changed_blocks {
+            self.update_support(config, block, now_ms);
+        }
+    }
+
+    /// Whether the held votes of a quorum list `block`, whose shard must exist.
+    pub fn has_quorum(&self, config: &BaseConfig, block: &BlockKey) -> bool {
+        self.count_supporters(block) >= compute_quorum(get_committee(config, block.0).len())
+    }
+
     fn update_support(&mut self, config: &BaseConfig, block: &BlockKey, now_ms: u64) {
-        let quorum = compute_quorum(get_committee(config, block.0).len());
-        let has_quorum = self.tick_votes.count_supporters(block) >= quorum;
-        self.shards[block.0.index()].update_support(&block.1, has_quorum, now_ms);
+        let is_supported = self.has_quorum(config, block)
+            || self.optimistic_blocks.stored_at_ms.contains_key(block);
+        self.shards[block.0.index()].update_support(&block.1, is_supported, now_ms);
     }
 
     /// Whether the header of `block` from collator index `collator` is held.
@@ -265,21 +297,30 @@ impl Mempool {
         blocks: &[&PendingHeader],
     ) -> (Vec<CertifiedHeader>, TickVoteBundle) {
         let get_key = |pending: &&PendingHeader| (pending.header.shard, pending.hash);
-        let keys = BlockSet::from_iter(blocks.iter().map(get_key));
-        let bundle = self.tick_votes.create_bundle(config, &keys);
-        let certify_header = |pending: &&PendingHeader| {
+        let voted_keys = (blocks.iter().map(get_key)).filter(|key| self.has_quorum(config, key));
+        let mut bundle = self.tick_votes.create_bundle(config, &voted_keys.collect());
+        let certify_header = |(index, pending): (u16, &&PendingHeader)| {
             let (key, members) = (
                 get_key(pending),
                 get_committee(config, pending.header.shard),
             );
+            let quorum_time_ms =
+                (self.tick_votes).find_quorum_time_ms(&key, compute_quorum(members.len()));
+            let (signers, certified_at_ms) = match quorum_time_ms {
+                Some(time_ms) => (bundle.list_signers(&key, members), time_ms),
+                None => {
+                    bundle.optimistic_indexes.insert(index);
+                    let optimistic = &self.optimistic_blocks;
+                    (optimistic.receivers.clone(), optimistic.stored_at_ms[&key])
+                }
+            };
             CertifiedHeader {
                 header: pending.header.clone(),
-                signers: bundle.list_signers(&key, members),
-                certified_at_ms: (self.tick_votes)
-                    .find_quorum_time_ms(&key, compute_quorum(members.len()))
-                    .expect("select_chain returns blocks with a quorum"),
+                signers,
+                certified_at_ms,
             }
         };
-        (blocks.iter().map(certify_header).collect(), bundle)
+        let headers = (0..).zip(blocks).map(certify_header).collect();
+        (headers, bundle)
     }
 }

@@ -9,7 +9,7 @@ use crate::{
     ShardEntry, state::check_extension,
 };
 
-/// A header, with the time since which the held votes of a quorum have listed it.
+/// A header, with the time since which the held votes of a quorum have listed it, or it has been optimistic.
 pub(crate) type PendingHeader = RecentHeader<Option<u64>>;
 
 #[derive(Clone, Debug, Default)]
@@ -21,11 +21,11 @@ pub(crate) struct PendingShard {
 }
 
 impl PendingShard {
-    /// Records whether a quorum lists the block `hash`.
-    pub fn update_support(&mut self, hash: &Hash, has_quorum: bool, now_ms: u64) {
+    /// Records whether a master block can include the block `hash`.
+    pub fn update_support(&mut self, hash: &Hash, is_supported: bool, now_ms: u64) {
         let headers = self.headers.values_mut().flat_map(RecentHeaders::iter_mut);
         for pending in headers.filter(|pending| pending.hash == *hash) {
-            pending.value = has_quorum.then(|| pending.value.unwrap_or(now_ms));
+            pending.value = is_supported.then(|| pending.value.unwrap_or(now_ms));
         }
     }
 
@@ -59,7 +59,7 @@ impl PendingShard {
     }
 
     /// The longest chain that extends `entry` in the child of the master block at `master_height`, and
-    /// of which a quorum lists every block.
+    /// of which every block is supported.
     pub fn select_chain(&self, entry: &ShardEntry, master_height: u64) -> Vec<&PendingHeader> {
         let mut chain = self.find_reversed_chain(&entry.header, &entry.header_hash, master_height);
         chain.reverse();

@@ -64,6 +64,9 @@ pub struct TickVoteBundle {
     pub common_blocks: Vec<BlockKey>,
     /// The votes. Those of one validator list disjoint shards.
     pub votes: Vec<BundledVote>,
+    /// The indexes of the headers that need no tick votes. A validator notarizes the master block only once it
+    /// has stored each of those blocks, so the notarization is their certificate.
+    pub optimistic_indexes: BTreeSet<u16>,
 }
 
 /// A [`TickVote`] within a [`TickVoteBundle`].
@@ -123,6 +126,14 @@ impl TickVoteBundle {
     }
 }
 
+impl MasterBlock {
+    /// The blocks that a validator must have stored before it notarizes this one.
+    pub fn list_optimistic_blocks(&self) -> impl Iterator<Item = BlockKey> {
+        let indexes = self.tick_votes.optimistic_indexes.iter();
+        indexes.filter_map(|&index| Some(self.headers.get(usize::from(index))?.compute_key()))
+    }
+}
+
 impl Committees {
     /// Whether each of `votes` is signed by a member of the committee of every shard that it lists,
     /// and lists at least one block and not too many. The signatures are verified as one batch.
@@ -145,20 +156,34 @@ impl Committees {
         verify_signatures(TICK_VOTE_NAMESPACE, checks)
     }
 
-    /// Checks the tick votes of `block`, and that a quorum of them lists each of its headers.
+    /// Checks the tick votes of `block`, and that a quorum of them lists each of its headers but the
+    /// [optimistic](MasterBlock::list_optimistic_blocks) ones.
     pub fn verify_bundle(&self, block: &MasterBlock) -> Result<(), CertificateError> {
         let bundle = &block.tick_votes;
         let votes = self.restore_votes(bundle);
         if !self.verify_tick_votes(&votes.map_err(CertificateError::InvalidBundle)?) {
             return Err(CertificateError::InvalidBundle("a vote is invalid"));
         }
-        block.headers.iter().try_for_each(|certified| {
-            (self.check_support(bundle, certified)).map_err(|reason| CertificateError::Malformed {
-                shard: certified.header.shard,
-                height: certified.header.height,
-                reason,
+        if (bundle.optimistic_indexes.last())
+            .is_some_and(|&index| usize::from(index) >= block.headers.len())
+        {
+            return Err(CertificateError::InvalidBundle(
+                "an optimistic index is not that of a header",
+            ));
+        }
+        (0..)
+            .zip(&block.headers)
+            .try_for_each(|(index, certified)| {
+                let result = match bundle.optimistic_indexes.contains(&index) {
+                    true => self.check_optimistic_header(certified),
+                    false => self.check_support(bundle, certified),
+                };
+                result.map_err(|reason| CertificateError::Malformed {
+                    shard: certified.header.shard,
+                    height: certified.header.height,
+                    reason,
+                })
             })
-        })
     }
 
     /// Also bounds the bundle's size: it has at most one vote per validator and shard.
@@ -185,6 +210,21 @@ impl Committees {
             Ok(vote)
         };
         bundle.votes.iter().map(restore_vote).collect()
+    }
+
+    /// A notarization shows the votes of a committee's quorum only if that committee has every validator.
+    fn check_optimistic_header(&self, certified: &CertifiedHeader) -> Result<(), &'static str> {
+        let (member_count, signers) = (
+            self.get_members(certified.header.shard).len(),
+            &certified.signers,
+        );
+        if member_count != self.epoch().config.validators.len() {
+            return Err("the header is optimistic, but its committee lacks some validators");
+        }
+        (signers.is_canonical(member_count)
+            && signers.iter().count() == compute_quorum(member_count))
+        .then_some(())
+        .ok_or("the header is optimistic, but its signers are not exactly a quorum")
     }
 
     fn check_support(

@@ -93,6 +93,7 @@ impl TickVotePool {
         TickVoteBundle {
             votes: votes.into_iter().map(create_vote).collect(),
             common_blocks,
+            ..TickVoteBundle::default()
         }
     }
 

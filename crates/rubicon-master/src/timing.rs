@@ -30,6 +30,14 @@ pub struct Timing {
     /// owner of any other can still seal its child at the next tick.
     pub support_report_delay_ms: u64,
 
+    // When a block is proposed before its tick votes.
+    /// A validator sends a receipt only if it stored the shard's previous block this soon after it had the inputs.
+    pub max_receipt_lead_ms: u64,
+    /// A leader uses a block's receipts until this long after its tick.
+    pub receipt_lifetime_ms: u64,
+    /// Until this long after its tick, an owner cannot replace a block that a verifier has received but not stored.
+    pub receipt_hold_ms: u64,
+
     // When a leader proposes.
     /// How long after a tick the leader proposes if it has too few shards to tell who is late.
     pub proposal_deadline_ms: u64,
@@ -156,6 +164,8 @@ pub struct Timing {
     pub omission_timeout_ms: u64,
     /// An attempt is given up at the last tick at which verifiers would still accept its proposal.
     pub attempt_timeout_ms: u64,
+    /// It lasts at least this long after its seal, and after the finality of a `master_ref` that it has waited for.
+    pub min_vote_timeout_ms: u64,
     /// A block names a height whose slices are expected at most this long before or after the seal.
     pub max_forecast_distance_ms: u64,
     /// How long an owner goes on with a block that is already final. It recognizes that by the hash.
@@ -205,6 +215,9 @@ impl Timing {
             vote_straggler_timeout_ms: 25,
             max_vote_delay_ms: tick_ms / 4,
             support_report_delay_ms: tick_ms * 2 / 3,
+            max_receipt_lead_ms: tick_ms / 2,
+            receipt_lifetime_ms: tick_ms,
+            receipt_hold_ms: 2 * tick_ms,
             proposal_deadline_ms: tick_ms / 4,
             max_proposal_deadline_ms: tick_ms + 50,
             max_block_gap_ms: tick_ms + tick_ms / 4,
@@ -257,6 +270,7 @@ impl Timing {
             full_resend_delay_ms: 2 * tick_ms - 50,
             omission_timeout_ms: 2 * tick_ms,
             attempt_timeout_ms: 3 * tick_ms,
+            min_vote_timeout_ms: 2 * tick_ms,
             max_forecast_distance_ms: 250,
             owner_build_timeout_ms: 2 * tick_ms,
             max_proposal_clock_difference_ms: 2_000,
@@ -283,6 +297,14 @@ impl Timing {
             (
                 self.max_vote_delay_ms < self.support_report_delay_ms,
                 "max_vote_delay_ms must be below support_report_delay_ms",
+            ),
+            (
+                self.receipt_hold_ms > self.receipt_lifetime_ms + self.max_receipt_lead_ms,
+                "receipt_hold_ms must exceed receipt_lifetime_ms and max_receipt_lead_ms together",
+            ),
+            (
+                self.receipt_hold_ms < self.attempt_timeout_ms,
+                "receipt_hold_ms must be below attempt_timeout_ms",
             ),
             (
                 self.max_block_gap_ms >= self.tick_ms + self.proposal_deadline_ms,

@@ -53,14 +53,17 @@ impl Certificate {
     }
 }
 
-/// A shard header in a master block, whose [`tick_votes`](crate::MasterBlock::tick_votes) list it.
+/// A shard header in a master block, whose [`tick_votes`](crate::MasterBlock::tick_votes) list it or mark it
+/// as [optimistic](crate::TickVoteBundle::optimistic_indexes).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct CertifiedHeader {
     /// The header.
     pub header: Header,
-    /// The voters.
+    /// The voters. For an optimistic header, exactly a quorum whose receipts the leader claims to have had:
+    /// the notarization has at least that many signers, but they may be others.
     pub signers: SignerSet,
-    /// When a quorum had stored the block, by the voters' clocks. Unsigned, and never a condition of validity.
+    /// When a quorum had stored the block, by the voters' clocks, or the leader if the header is optimistic.
+    /// Unsigned, and never a condition of validity.
     pub certified_at_ms: u64,
 }
 

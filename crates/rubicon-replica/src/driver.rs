@@ -454,6 +454,14 @@ impl<A: Application> Driver<A> {
                         .send(recipient, Channel::Proposal, message.clone());
                 }
             }
+            Action::SendReceipt {
+                chain_time_ms,
+                proposal_hash,
+            } => {
+                if let VotePath::Verifier(voter) = &self.vote_path {
+                    voter.report_received_block(shard.id, chain_time_ms, proposal_hash);
+                }
+            }
             Action::SendVote(header) => {
                 if let VotePath::Verifier(voter) = &self.vote_path {
                     voter.report_stored_block(&header);

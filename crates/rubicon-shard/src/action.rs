@@ -55,6 +55,13 @@ pub enum Action<B> {
     },
     /// Make the log durable, and with it the block built for this proposal in this epoch. Completed by `LogSynced`.
     SyncLog(ProposalId, u32),
+    /// Tell the next leaders that every input of a sealed proposal is here.
+    SendReceipt {
+        /// The proposal's tick.
+        chain_time_ms: u64,
+        /// Commits to its inputs, and thereby to its header.
+        proposal_hash: Hash,
+    },
     /// Vote for a block. It was built here, its signatures are valid, and it is durable.
     SendVote(Arc<Header>),
     /// Take externals from the mempool. Completed by `ExternalsTaken`, before any other event.

@@ -86,6 +86,23 @@ impl<B: BatchSummary> Candidate<B> {
         self.proposal.is_sealed && self.list_missing_batches().next().is_none()
     }
 
+    /// Whether a leader may rely on this replica's receipt, and `proposal` would replace or evict the block
+    /// before it is stored. That would let one owner fail a view for all shards.
+    fn is_held_against(&self, proposal: &Proposal, now_ms: u64) -> bool {
+        let held = &self.proposal;
+        let depth = proposal.height.saturating_sub(held.height);
+        let is_pending = match (&self.stage, self.signatures) {
+            (_, SignatureCheck::NotStarted) | (Stage::Voted(_) | Stage::Refused, _) => false,
+            // See `Candidates::vote_for_replaced_block`.
+            (Stage::Built(_), SignatureCheck::Passed) => false,
+            _ => true,
+        };
+        is_pending
+            && now_ms < held.chain_time_ms + TIMING.receipt_hold_ms
+            && proposal.term == held.term
+            && !(1..=MAX_UNFINALIZED_BLOCKS as u64).contains(&depth)
+    }
+
     fn list_missing_batches(&self) -> impl Iterator<Item = Hash> {
         (self.proposal.batch_hashes.iter().copied()).filter(|hash| !self.batches.contains_key(hash))
     }
@@ -198,6 +215,10 @@ impl<B: BatchSummary> Candidates<B> {
         }
         if let Err(refusal) = proposal.validate(context.now.chain_ms) {
             return proposal.log_refusal(&refusal);
+        }
+        if (self.entries.iter()).any(|entry| entry.is_held_against(&proposal, context.now.chain_ms))
+        {
+            return;
         }
         if proposal.is_sealed {
             self.last_sealed = Some(proposal.clone());

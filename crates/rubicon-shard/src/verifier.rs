@@ -1,5 +1,7 @@
 //! When a validator votes: after it has built the block, verified its signatures and made it durable.
 
+use rubicon_types::Hash;
+
 use crate::{
     action::Action,
     builder::Builder,
@@ -9,7 +11,7 @@ use crate::{
     proposal::Refusal,
 };
 
-/// Checks a sealed proposal's signatures beside its build. A replica that lacks the parent is
+/// Confirms a sealed proposal's receipt, and checks its signatures beside its build. A replica that lacks the parent is
 /// catching up, and would spend its cores on a block that becomes final without it.
 pub(crate) fn request_signature_check<B: BatchSummary>(
     context: &mut Context<B>,
@@ -23,6 +25,10 @@ pub(crate) fn request_signature_check<B: BatchSummary>(
     {
         candidate.signatures = SignatureCheck::Running;
         context.record_phase("received", candidate.proposal.chain_time_ms);
+        context.push_action(Action::SendReceipt {
+            chain_time_ms: candidate.proposal.chain_time_ms,
+            proposal_hash: Hash::of_value("rubicon/shard-proposal", &candidate.proposal),
+        });
         let batches = candidate.batches.values().cloned().collect();
         context.pending_checks.push(candidate.proposal.id());
         context.push_action(Action::CheckSignatures(candidate.proposal.id(), batches));

@@ -18,6 +18,7 @@ use rubicon_types::{ApprovedEpochStart, Hash, Membership, NodeId, ShardId};
 use tracing::subscriber::DefaultGuard;
 
 use crate::events::EventCounter;
+use crate::stored_blocks::StoredBlockLog;
 use crate::{Clients, History, TestChain, monitor};
 
 pub(crate) const NORMAL_SYNC_DELAY: RangeInclusive<Duration> =
@@ -68,6 +69,7 @@ pub struct ClusterState {
     /// The submitted payments and their answers.
     pub clients: Clients,
     pub(crate) events: EventCounter,
+    pub(crate) stored_blocks: StoredBlockLog,
     context: SimulatedContext,
     /// Those of the genesis, then those of the processes that join. Each is created at its first use.
     machines: Vec<OnceLock<Mutex<Machine>>>,
@@ -87,7 +89,8 @@ impl Cluster {
     pub(crate) fn start(context: SimulatedContext, chain: TestChain) -> (Self, DefaultGuard) {
         let runtime = SimulatedProcess::start(&context).runtime();
         let events = EventCounter::default();
-        let log_guard = events.install(&runtime);
+        let stored_blocks = StoredBlockLog::default();
+        let log_guard = events.install(&runtime, stored_blocks.clone());
         let cluster = Self(Arc::new(ClusterState {
             machines: (0..chain.topology.nodes.len() + MAX_JOINED_MACHINES)
                 .map(|_| OnceLock::new())
@@ -99,6 +102,7 @@ impl Cluster {
             chain,
             runtime,
             events,
+            stored_blocks,
             context,
         }));
         (cluster.fabric)

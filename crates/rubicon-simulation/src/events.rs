@@ -5,14 +5,17 @@ use std::fmt;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rubicon_consensus::STORED_BLOCK_LOG_TARGET;
 use rubicon_runtime::Runtime;
 use tracing::field::Field;
 use tracing::subscriber::DefaultGuard;
 use tracing::{Event, Subscriber};
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 use tracing_subscriber::layer::{Context, SubscriberExt};
 use tracing_subscriber::{EnvFilter, Layer};
+
+use crate::stored_blocks::StoredBlockLog;
 
 /// The environment variable that enables log output, with a filter such as `info`.
 const LOG_FILTER_VARIABLE: &str = "SIMULATION_LOG";
@@ -26,7 +29,7 @@ pub(crate) struct EventCounter(Arc<Mutex<EventCounts>>);
 
 impl EventCounter {
     /// Captures this thread's log events until the guard is dropped.
-    pub(crate) fn install(&self, runtime: &Runtime) -> DefaultGuard {
+    pub(crate) fn install(&self, runtime: &Runtime, stored_blocks: StoredBlockLog) -> DefaultGuard {
         let printer = EnvFilter::try_from_env(LOG_FILTER_VARIABLE)
             .ok()
             .map(|filter| {
@@ -39,7 +42,14 @@ impl EventCounter {
                     .with_filter(filter)
             });
         let counter = self.clone().with_filter(LevelFilter::INFO);
-        tracing::subscriber::set_default(tracing_subscriber::registry().with(printer).with(counter))
+        let stored_blocks = stored_blocks
+            .with_filter(Targets::new().with_target(STORED_BLOCK_LOG_TARGET, LevelFilter::TRACE));
+        tracing::subscriber::set_default(
+            tracing_subscriber::registry()
+                .with(printer)
+                .with(counter)
+                .with(stored_blocks),
+        )
     }
 
     pub(crate) fn count_event(&self, name: String) {

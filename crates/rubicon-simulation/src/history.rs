@@ -81,12 +81,18 @@ fn check_agreement<K: Ord + Debug, V: PartialEq + Debug>(
 impl History {
     pub(crate) fn record_delivery(&self, time_us: u64, delivery: &Delivery) {
         let mut state = self.0.lock();
+        // An archiver's errors name its temporary directory, which differs from run to run.
+        let is_reproducible = !matches!(
+            delivery.channel,
+            Channel::ArchiveObject | Channel::ArchiverReport
+        );
         let event = (
             time_us,
             delivery.origin,
             delivery.recipient,
             delivery.channel,
-            &delivery.payload[..],
+            delivery.payload.len(),
+            is_reproducible.then_some(&delivery.payload[..]),
         );
         state.digest = Hash::of_value("rubicon/simulation-digest", &(state.digest, event));
         // A validator recovers lost votes from its peers, which needs its own messages intact.

@@ -27,6 +27,7 @@ mod random_scenario;
 mod reconfiguration;
 mod settlement;
 mod sites;
+mod stored_blocks;
 mod test_peer;
 mod traffic;
 

@@ -37,6 +37,12 @@ async fn monitor_master(cluster: Cluster, node: Node<PaymentsApplication>) {
         }
         let state = states.borrow_and_update().clone();
         cluster.chain.update_membership(&state.get_membership());
+        // The state after an epoch's last block has the next validators.
+        if let Some(head) = node.master.get_block(state.height)
+            && head.block.epoch == state.config.epoch
+        {
+            (cluster.stored_blocks).check_final_block(&head.block, state.config.validators.len());
+        }
         cluster.history.record_master_state(state);
         if states.changed().await.is_err() {
             return;

@@ -11,12 +11,17 @@ use super::{context::Context, routing::list_proposers};
 /// messages before then.
 const NEXT_LEADER_COUNT: usize = 2;
 
+/// The next unsuspected leaders from `open_view`, in their order.
+pub(super) fn list_next_leaders(context: &Context, open_view: u64) -> Vec<u16> {
+    let leaders = context.schedule.list_next_leaders(open_view - 1);
+    let leaders = leaders.filter(|&leader| !context.is_suspected(leader));
+    leaders.take(NEXT_LEADER_COUNT).collect()
+}
+
 /// The validators that need a message now: the next unsuspected leaders from `open_view`, in their order,
 /// and then the other proposers. `open_view` is the first view that has no proposal yet.
 pub(super) fn list_recipients(context: &Context, open_view: u64) -> Vec<u16> {
-    let leaders = context.schedule.list_next_leaders(open_view - 1);
-    let leaders = leaders.filter(|&leader| !context.is_suspected(leader));
-    let mut recipients = Vec::from_iter(leaders.take(NEXT_LEADER_COUNT));
+    let mut recipients = list_next_leaders(context, open_view);
     let mut proposers = list_proposers(context);
     proposers.retain(|proposer| !recipients.contains(proposer));
     recipients.append(&mut proposers);

@@ -8,7 +8,7 @@ use rubicon_master::{
     Readiness, SyncStatement, VoteSigner, VoteSubject,
 };
 use rubicon_network::Channel;
-use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, SignedConfigChange};
+use rubicon_types::{Hash, Header, MonotonicMs, NodeId, SecretKey, ShardId, SignedConfigChange};
 
 use super::rejoin::{Recovery, RecoveryQuery};
 use crate::message::{Checkpoint, ProbeResponse, Update};
@@ -56,6 +56,12 @@ pub(crate) enum Event {
 
     /// This verifier process votes for shard blocks from now on.
     VoterStarted(Box<VoteSigner>),
+    /// This verifier has every input of a sealed proposal.
+    BlockReceived {
+        shard: ShardId,
+        tick_ms: u64,
+        proposal_hash: Hash,
+    },
     /// This verifier has re-executed and stored a block.
     BlockStored(Box<Header>),
 

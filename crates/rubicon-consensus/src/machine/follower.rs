@@ -128,10 +128,12 @@ impl Follower {
     }
 
     /// The height of the last proposal that extends the head. Each must be of a view that has begun,
-    /// or follow its parent's, so the leader of a later view cannot raise the result.
+    /// or follow its parent's, so the leader of a later view cannot raise the result. A block with at most a quarter
+    /// of the shards is skipped: owners wait for a height that they name, so one straggler would delay them all.
     fn find_proposed_height(&self, context: &Context) -> Option<u64> {
         let state = &context.head.state;
         let mut tips = vec![(context.head.view, state.height, state.block_hash)];
+        let mut proposed_height = None;
         for (&view, (hash, block)) in &self.proposals {
             let is_parent = |&(parent_view, height, parent_hash): &(u64, u64, Hash)| {
                 (block.height, block.parent_hash) == (height + 1, parent_hash)
@@ -139,9 +141,12 @@ impl Follower {
             };
             if tips.iter().any(is_parent) {
                 tips.push((view, block.height, *hash));
+                if 4 * block.headers.len() > state.shards.len() {
+                    proposed_height = proposed_height.max(Some(block.height));
+                }
             }
         }
-        tips[1..].iter().map(|&(_, height, _)| height).max()
+        proposed_height
     }
 
     /// Verifies `finalization` together with its proposal. Without that, the head may be too old to name

@@ -56,6 +56,7 @@ use keepalive::Keepalive;
 pub(crate) use rejoin::{MAX_REMEMBERED_VOTES, Recovery, RecoveryQuery, VotingStatus};
 use submitter::Submitter;
 use validator::Validator;
+pub use voter::STORED_BLOCK_LOG_TARGET;
 use voter::Voter;
 
 /// One process's part in the master chain.
@@ -176,7 +177,24 @@ impl MasterMachine {
                     roles.voter = Some(Voter::new(&context.members.epoch, validator, *signer));
                 }
             }
+            Event::BlockReceived {
+                shard,
+                tick_ms,
+                proposal_hash,
+            } => {
+                if let Some(validator) = &mut roles.validator {
+                    (validator.receipts).handle_received_block(
+                        context,
+                        shard,
+                        tick_ms,
+                        proposal_hash,
+                    );
+                }
+            }
             Event::BlockStored(header) => {
+                if let Some(validator) = &mut roles.validator {
+                    validator.receipts.handle_stored_block(context, &header);
+                }
                 if let Some(voter) = &mut roles.voter {
                     voter.handle_stored_block(context, *header);
                 }
@@ -306,7 +324,8 @@ impl MasterMachine {
             voter.make_decisions(context);
         }
         if let Some(validator) = &mut roles.validator {
-            validator.make_decisions(context);
+            let stored_blocks = roles.voter.as_ref().map(|voter| &voter.stored_blocks);
+            validator.make_decisions(context, stored_blocks);
         }
         if let Some(follower) = &mut roles.follower {
             (roles.submitter).make_decisions(context, follower.find_open_view(context));

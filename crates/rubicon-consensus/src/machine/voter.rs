@@ -14,6 +14,9 @@ use super::{
 };
 use crate::message::{StoredBlockReport, StoredTimes, TickMessage};
 
+/// The target of the log event for each block that a verifier has stored, with the fields `hash` and `validator`.
+pub const STORED_BLOCK_LOG_TARGET: &str = "rubicon_consensus::stored_block";
+
 pub(super) struct Voter {
     signer: VoteSigner,
     validator: u16,
@@ -43,6 +46,7 @@ impl Voter {
 
     pub fn handle_stored_block(&mut self, context: &mut Context, header: Header) {
         let (hash, now) = (header.hash(), context.now);
+        tracing::trace!(target: STORED_BLOCK_LOG_TARGET, %hash, validator = self.validator, "block stored");
         (self.stored_blocks).insert_block(header.clone(), hash, now.chain_ms, now.monotonic_ms);
         if !context.members.is_local(self.validator) {
             let blocks = BlockSet::from([(header.shard, hash)]);

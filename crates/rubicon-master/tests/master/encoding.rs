@@ -67,6 +67,6 @@ fn block_state_and_keys_keep_their_digests() {
     ];
     assert_eq!(
         format!("{digests:?}"),
-        "[a911f237c827, b5e4fc76d4cc, eaea1a85b258, c6e5c90a503f]"
+        "[6103c526e5e1, 1cda00fe0e67, eaea1a85b258, c6e5c90a503f]"
     );
 }

@@ -1,6 +1,9 @@
 //! Support per shard across unequal tick votes.
 
-use rubicon_master::{BlockSet, Committees, MasterBlock, SignerSet, StoredBlocks, VoteSigner};
+use rubicon_master::{
+    BlockSet, Committees, MasterBlock, OptimisticBlocks, SignerSet, StoredBlocks, TickVoteBundle,
+    VoteSigner,
+};
 use rubicon_types::{Hash, Header, MonotonicMs, ShardId, TICK_MS, VoteScheme, encode};
 
 use crate::fixture::{Chain, START_MS, create_child, create_genesis, create_validator_key};
@@ -304,7 +307,7 @@ fn block_with_tick_votes_keeps_its_digests() {
     (block.tick_votes.common_blocks.iter_mut()).for_each(|block| block.1 = Hash([1; 32]));
     (block.tick_votes.votes.iter_mut()).for_each(|vote| vote.signature.0 = [2; 64]);
     let digests = [Hash::of(&encode(&block)), block.hash()];
-    assert_eq!(format!("{digests:?}"), "[0d984a0188c4, ad2da69cba20]");
+    assert_eq!(format!("{digests:?}"), "[f582c5579a14, 9007db689d8b]");
 }
 
 #[test]
@@ -329,4 +332,49 @@ fn vote_lists_each_stored_block_until_its_height_is_decided() {
     chain.submit_header(parent);
     chain.run_until(START_MS + TICK_MS);
     assert_eq!(stored.take_vote(&chain.state), [child_entry].into());
+}
+
+#[test]
+fn optimistic_header_needs_a_committee_of_all_validators_and_exactly_a_quorum_of_signers() {
+    let mut leader = Leader::new(2, 4);
+    (0..3).for_each(|validator| leader.add_vote(validator, |blocks| remove_shard(blocks, 1)));
+    let key = *leader.blocks.last().unwrap();
+    let optimistic = OptimisticBlocks {
+        stored_at_ms: [(key, START_MS + 9)].into(),
+        receivers: SignerSet::new(4, 1..4),
+    };
+    let Chain { mempool, state, .. } = &mut leader.chain;
+    mempool.set_optimistic_blocks(&state.config, optimistic, START_MS);
+    let block = leader.build_block();
+    assert_eq!(Vec::from_iter(block.list_optimistic_blocks()), [key]);
+    assert_eq!(block.headers[1].certified_at_ms, START_MS + 9);
+
+    let alterations: [fn(&mut MasterBlock); 4] = [
+        |block| block.tick_votes.optimistic_indexes.clear(),
+        |block| block.tick_votes.optimistic_indexes.extend([2]),
+        |block| block.headers[1].signers = SignerSet::new(4, 0..4),
+        |block| block.headers[1].signers = SignerSet::new(4, 0..2),
+    ];
+    for alter in alterations {
+        let mut altered = block.clone();
+        alter(&mut altered);
+        assert!(leader.create_committees().verify_bundle(&altered).is_err());
+    }
+    let mut block = block;
+    block.headers.remove(0);
+    block.tick_votes = TickVoteBundle::default();
+    block.tick_votes.optimistic_indexes.insert(0);
+    block.headers[0].signers = SignerSet::new(3, 0..3);
+    assert_eq!(leader.create_committees().verify_bundle(&block), Ok(()));
+    leader.chain.genesis.config.shards[1].committee.pop();
+    let error = leader
+        .create_committees()
+        .verify_bundle(&block)
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .contains("its committee lacks some validators"),
+        "{error}"
+    );
 }

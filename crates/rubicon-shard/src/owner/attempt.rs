@@ -130,6 +130,12 @@ impl<B> Attempt<B> {
         matches!(self.queue_state, QueueState::AwaitingSlices(since_ms) if context.poll_deadline(since_ms + TICK_MS))
     }
 
+    /// Returns whether the verifiers have had `min_vote_timeout_ms` since they could execute the block. That also
+    /// holds while `master_ref` is not final, because a chain that has stopped must not keep an attempt forever.
+    pub fn poll_vote_timeout(&self, context: &mut Context<B>) -> bool {
+        context.poll_chain_time(self.started_at_ms + TIMING.min_vote_timeout_ms)
+    }
+
     fn update_queue_state(&mut self, context: &Context<B>) {
         let master_ref = get_master_ref(&self.proposal);
         if matches!(self.queue_state, QueueState::AwaitingFinality)

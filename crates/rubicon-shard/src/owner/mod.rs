@@ -107,6 +107,7 @@ impl<B: BatchSummary> Owner<B> {
                 self.abandon_from(context, self.attempts.len() - 1, MISSING_SLICE_REASON);
             } else if poll_certificate_timeout(context, last.proposal.chain_time_ms)
                 && context.poll_chain_time(last.proposal.chain_time_ms + self.master_delay_ms)
+                && last.poll_vote_timeout(context)
             {
                 self.abandon_from(context, self.attempts.len() - 1, TIMEOUT_REASON);
                 self.timeout_count += 1;

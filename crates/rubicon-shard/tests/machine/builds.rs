@@ -154,6 +154,7 @@ fn later_proposal_at_the_same_height_undoes_the_block() {
     let mut replica = Replica::start(VERIFIER);
     replica.receive_proposal(create_sealed(&[], 0));
     replica.finish_block(2);
+    replica.handle_event(Event::SignaturesChecked(create_sealed(&[], 0).id(), true));
     let retry = Proposal {
         chain_time_ms: START_MS + 2 * TICK_MS,
         ..create_sealed(&[], 0)

@@ -136,3 +136,19 @@ fn verifier_executes_the_externals_at_once_and_the_queue_only_after_finality() {
     assert_eq!(replica.handle_event(Event::MasterProposed(2)), "");
     assert_eq!(replica.finalize_in_master(&[], 1), "Build(queue finish)");
 }
+
+#[test]
+fn owner_waits_two_ticks_for_the_votes_after_the_named_height_is_final() {
+    let mut replica = start_owner(300, 400);
+    assert_eq!(seal_block(&mut replica), 3);
+    replica.end_job();
+    replica.end_job();
+    replica.advance_to(3 * TICK_MS);
+    replica.master.time_ms = START_MS + TICK_MS;
+    replica.finalize_in_master(&[], 1);
+    replica.receive_segment();
+    let actions = replica.advance_to(5 * TICK_MS - 1);
+    assert!(!actions.contains("ReturnExternals"), "{actions}");
+    let actions = replica.advance_to(5 * TICK_MS);
+    assert!(actions.contains("ReturnExternals[1]"), "{actions}");
+}

@@ -85,6 +85,8 @@ pub struct Replica {
     pub sent_proposal: Option<Proposal>,
     /// The height of each proposal that it has sent.
     pub sent_heights: Vec<u64>,
+    /// The proposal hash of each receipt that it has sent.
+    pub receipts: Vec<Hash>,
     /// The argument of the last `TakeExternals`.
     pub block_space: Option<BlockSpace>,
     /// How far the chain clock has stepped back.
@@ -140,6 +142,7 @@ impl Replica {
             master,
             sent_proposal: None,
             sent_heights: Vec::new(),
+            receipts: Vec::new(),
             block_space: None,
             clock_lag_ms: 0,
             inbound: InboundView::default(),
@@ -153,7 +156,7 @@ impl Replica {
         replica
     }
 
-    /// Returns the resulting actions, without those that only log a batch.
+    /// Returns the resulting actions, without receipts and those that only log a batch.
     pub fn handle_event(&mut self, event: Event<TestBatch>) -> String {
         let now = Now {
             chain_ms: START_MS + self.elapsed_ms - self.clock_lag_ms,
@@ -170,7 +173,9 @@ impl Replica {
             if let Action::TakeExternals(space) = action {
                 self.block_space = Some(space);
             }
-            if !matches!(action, Action::StoreBatch(_)) {
+            if let Action::SendReceipt { proposal_hash, .. } = action {
+                self.receipts.push(proposal_hash);
+            } else if !matches!(action, Action::StoreBatch(_)) {
                 descriptions.push(describe_action(&action));
             }
         }

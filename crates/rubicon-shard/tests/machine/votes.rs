@@ -176,3 +176,37 @@ fn collator_is_obeyed_only_once_its_term_has_started() {
         "SendProbe, Build(start@0 queue finish), CheckSignatures"
     );
 }
+
+#[test]
+fn receipt_follows_the_last_batch_of_a_sealed_proposal() {
+    let mut replica = Replica::start(VERIFIER);
+    replica.receive_proposal(create_sealed(&[1, 2], 0));
+    replica.receive_batch(1);
+    assert_eq!(replica.receipts, []);
+    replica.receive_batch(2);
+    assert_eq!(replica.receipts.len(), 1);
+    assert_ne!(replica.receipts, build_block(true).receipts);
+}
+
+#[test]
+fn owner_cannot_replace_or_evict_a_received_block_for_two_ticks() {
+    for (elapsed_ms, heights, expected) in [
+        (TICK_MS, 2..=2, "SendVote"),
+        (TICK_MS, 1..=1, "SendVote"),
+        (3 * TICK_MS - 1, 3..=7, "SendVote"),
+        (3 * TICK_MS - 1, 2..=2, "SendVote"),
+        (3 * TICK_MS, 2..=2, ""),
+    ] {
+        let (mut replica, id) = (build_block(true), create_sealed(&[], 0).id());
+        replica.advance_to(elapsed_ms);
+        for (tick_count, height) in (2..).zip(heights) {
+            replica.receive_proposal(Proposal {
+                chain_time_ms: START_MS + tick_count * TICK_MS,
+                height,
+                ..create_sealed(&[], 0)
+            });
+        }
+        replica.handle_event(Event::SignaturesChecked(id, true));
+        assert_eq!(replica.handle_event(Event::LogSynced(id, 1)), expected);
+    }
+}

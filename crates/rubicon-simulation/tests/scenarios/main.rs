@@ -28,6 +28,7 @@ mod lateness;
 mod leaders;
 mod mock_collator;
 mod old_blocks;
+mod optimistic_proposals;
 mod providers;
 mod queues;
 mod recent_results;

@@ -336,7 +336,9 @@ impl Fixture {
             | ConsensusMessage::CompactProposal(vote, ..)
             | ConsensusMessage::CollectedVote(vote)
             | ConsensusMessage::BroadcastVote(vote) => Some((recipients, vote.subject)),
-            ConsensusMessage::Certificate(_) | ConsensusMessage::LatenessReport(..) => None,
+            ConsensusMessage::Certificate(_)
+            | ConsensusMessage::LatenessReport(..)
+            | ConsensusMessage::Receipts(_) => None,
         };
         self.take_messages(Channel::Consensus)
             .into_iter()

@@ -9,5 +9,6 @@ mod late_blocks;
 mod leader_changes;
 mod leader_schedule;
 mod one_block;
+mod optimistic_proposals;
 mod restarts;
 mod sites;

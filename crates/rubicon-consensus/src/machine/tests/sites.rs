@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use rubicon_master::{
-    Finality, Readiness,
+    Finality, Readiness, ShardEntry,
     VoteSubject::{self, Finalize, Notarize, Nullify},
 };
 use rubicon_network::Channel;
-use rubicon_types::ShardId;
+use rubicon_types::{Header, ShardId};
 
 use super::fixture::{Fixture, Process, START_MS, derive_key};
 use crate::{
@@ -202,22 +202,53 @@ fn only_a_valid_nullification_makes_a_collator_resend_to_the_new_leader_and_take
         fixture.take_messages::<Readiness>(Channel::Submission)[0].0[0],
         leader
     );
-    fixture.receive_leader_proposal(leader, view, &fixture.create_block(view, &[]));
+    fixture.receive_leader_proposal(leader, view, &fixture.create_block(view, &[0, 1]));
     assert_eq!(fixture.take_proposed_heights(), [1]);
+}
+
+/// Consecutive children of the head from `time_ms`, with these numbers of shards.
+fn create_branch(fixture: &Fixture, time_ms: u64, shard_counts: &[usize]) -> Vec<Checkpoint> {
+    let mut parent = fixture.get_state();
+    let create_child = |(view, &shard_count)| {
+        let create_header = |entry: &ShardEntry| Header {
+            height: entry.header.height + 1,
+            parent_hash: entry.header_hash,
+            chain_time_ms: START_MS + view,
+            ..fixture.create_header(entry.header.shard.index())
+        };
+        let headers = parent.shards[..shard_count].iter().map(create_header);
+        let child = fixture.create_block_at(&parent, view, time_ms + view, headers.collect());
+        parent = Arc::clone(&child.state);
+        child
+    };
+    (1..).zip(shard_counts).map(create_child).collect()
+}
+
+#[test]
+fn proposed_height_skips_a_block_with_a_quarter_of_the_shards() {
+    let mut fixture = Fixture::new(Process::Collator, 4);
+    for (view, block) in (1..).zip(create_branch(&fixture, START_MS, &[3, 1, 4])) {
+        fixture.receive_leader_proposal(fixture.get_term_leader(view - 1), view, &block);
+    }
+    assert_eq!(fixture.take_proposed_heights(), [1, 3]);
 }
 
 #[test]
 fn proposed_height_counts_only_proposals_of_begun_views_that_extend_the_head() {
     let mut fixture = Fixture::new(Process::Collator, 4);
     let leaders = [0, 1, 2, 3].map(|term| fixture.get_term_leader(term));
-    let blocks = fixture.create_blocks(3, START_MS);
+    let blocks = create_branch(&fixture, START_MS, &[2, 2, 2]);
     fixture.receive_leader_proposal(leaders[1], 1, &blocks[0]);
     fixture.receive_leader_proposal(leaders[3], 4, &blocks[0]);
     fixture.receive_leader_proposal(leaders[1], 2, &blocks[1]);
     assert_eq!(fixture.take_proposed_heights(), [0; 0]);
     fixture.receive_leader_proposal(leaders[0], 1, &blocks[0]);
     assert_eq!(fixture.take_proposed_heights(), [2]);
-    fixture.receive_leader_proposal(leaders[2], 3, &fixture.create_blocks(3, START_MS + 1)[2]);
+    fixture.receive_leader_proposal(
+        leaders[2],
+        3,
+        &create_branch(&fixture, START_MS + 1, &[2, 2, 2])[2],
+    );
     assert_eq!(fixture.take_proposed_heights(), [0; 0]);
 }
 

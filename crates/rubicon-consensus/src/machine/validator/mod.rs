@@ -9,6 +9,7 @@
 //! | `intake`, `tick_intake`, `statement_intake` | What enters the mempool |
 //! | `reporter` | When an owner is told the support of its block |
 //! | `proposer` | When the leader builds a block |
+//! | `receipts`, `backoff` | Which shard blocks it includes before their tick votes |
 //! | `verification` | Which proposals a validator accepts |
 //! | `proposals` | Which unfinalized blocks are fetched, and which are committed |
 //! | `voting` | Which votes are signed, logged and routed |
@@ -16,6 +17,7 @@
 //! | `pacemaker`, `disk_allowance`, `prober` | When a leader is abandoned |
 //! | `lateness`, `schedule_updates` | Which validators should not lead |
 
+mod backoff;
 mod disk_allowance;
 mod intake;
 mod lateness;
@@ -24,6 +26,7 @@ mod pacemaker;
 mod prober;
 mod proposals;
 mod proposer;
+mod receipts;
 mod reporter;
 mod schedule_updates;
 mod statement_intake;
@@ -33,7 +36,7 @@ mod voting;
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use rubicon_master::StoredBlocks;
+use rubicon_master::{OptimisticBlocks, StoredBlocks};
 use rubicon_network::Channel;
 use rubicon_types::{Hash, NodeId, SecretKey, decode, encode};
 
@@ -47,6 +50,7 @@ use super::{
 use crate::message::{ConsensusMessage, PeerRequest, ProbeResponse};
 use intake::Intake;
 use proposer::Proposer;
+use receipts::ReceiptExchange;
 use schedule_updates::ScheduleUpdates;
 use statement_intake::StatementIntake;
 use tick_intake::TickIntake;
@@ -58,6 +62,7 @@ pub(super) struct Validator {
     tick_intake: TickIntake,
     statement_intake: StatementIntake,
     schedule_updates: ScheduleUpdates,
+    pub receipts: ReceiptExchange,
     voting: Voting,
     /// The engine's calls that have no reply yet.
     calls: BTreeMap<CallId, Call>,
@@ -77,6 +82,7 @@ impl Validator {
             tick_intake: TickIntake::default(),
             statement_intake: StatementIntake::default(),
             schedule_updates: ScheduleUpdates::new(key.clone()),
+            receipts: ReceiptExchange::default(),
             voting: Voting::new(context, key, recovery),
             calls: BTreeMap::new(),
         }
@@ -152,6 +158,9 @@ impl Validator {
             }
             Ok(ConsensusMessage::LatenessReport(window, report)) => {
                 (self.schedule_updates).handle_report(context, peer, window, report)
+            }
+            Ok(ConsensusMessage::Receipts(receipts)) => {
+                self.receipts.handle_receipts(peer, receipts)
             }
             Err(error) => context.mute(Channel::Consensus, origin, error),
         }
@@ -281,11 +290,12 @@ impl Validator {
         }
     }
 
-    pub fn make_decisions(&mut self, context: &mut Context) {
+    pub fn make_decisions(&mut self, context: &mut Context, stored_blocks: Option<&StoredBlocks>) {
+        (self.receipts).make_decisions(context, self.voting.is_voting());
         self.intake.prune_mempool(context);
         self.tick_intake.verify_batch(context, &mut self.intake);
         self.statement_intake.verify_batch(context);
-        self.answer_calls(context);
+        self.answer_calls(context, stored_blocks);
         (self.tick_intake.reporter).send_reports(context, &self.intake.mempool);
         self.voting.proposals.fetch_missing_blocks(context);
         self.voting.make_decisions(context);
@@ -293,12 +303,18 @@ impl Validator {
         (self.voting.outbox).send_durable_votes(context, &self.intake.mempool);
     }
 
-    fn answer_calls(&mut self, context: &mut Context) {
-        let (intake, voting) = (&self.intake, &mut self.voting);
+    fn answer_calls(&mut self, context: &mut Context, stored_blocks: Option<&StoredBlocks>) {
+        let (intake, voting) = (&mut self.intake, &mut self.voting);
         self.calls.retain(|&id, call| {
             let reply = match call {
                 Call::Proposal(_) if !voting.is_voting() => None,
                 Call::Proposal(proposer) => {
+                    let blocks = match voting.allows_optimistic_proposal() {
+                        true => self.receipts.select_blocks(context, &intake.mempool),
+                        false => OptimisticBlocks::default(),
+                    };
+                    let config = &context.members.epoch.config;
+                    (intake.mempool).set_optimistic_blocks(config, blocks, context.now.chain_ms);
                     let allowance_ms = voting.get_disk_allowance_ms();
                     let (proposals, updates) = (&mut voting.proposals, &self.schedule_updates);
                     (proposer.poll_block(
@@ -311,7 +327,12 @@ impl Validator {
                     .map(Reply::Proposal)
                 }
                 Call::Verification(verification) => {
-                    let verdict = verification.poll_verdict(context, &mut voting.proposals, intake);
+                    let verdict = verification.poll_verdict(
+                        context,
+                        &mut voting.proposals,
+                        intake,
+                        stored_blocks,
+                    );
                     if verdict == Some(false) {
                         voting.abandon_view(verification.view);
                     }

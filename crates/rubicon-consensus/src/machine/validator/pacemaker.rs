@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use rubicon_master::{MasterBlock, RoundTripEstimator, TIMING, VoteSubject};
 use rubicon_types::MonotonicMs;
 
-use super::disk_allowance::DiskAllowance;
+use super::{backoff::OptimisticBackoff, disk_allowance::DiskAllowance};
 
 const PROPOSAL_ROUND_TRIPS: u64 = 2;
 const NOTARIZATION_ROUND_TRIPS: u64 = 2;
@@ -57,6 +57,7 @@ struct ProposalTimes {
     started_at_ms: MonotonicMs,
     /// The latest tick of its shard blocks, or 0.
     tick_ms: u64,
+    is_optimistic: bool,
 }
 
 impl ProposalTimes {
@@ -65,6 +66,7 @@ impl ProposalTimes {
             arrived_at_ms: now_ms,
             started_at_ms: now_ms,
             tick_ms: 0,
+            is_optimistic: false,
         }
     }
 }
@@ -86,6 +88,7 @@ pub(super) struct Pacemaker {
     attempt_count: u64,
     retry_at_ms: MonotonicMs,
     pub disk: DiskAllowance,
+    pub backoff: OptimisticBackoff,
 }
 
 impl Pacemaker {
@@ -102,6 +105,7 @@ impl Pacemaker {
             attempt_count: 0,
             retry_at_ms: MonotonicMs::ZERO,
             disk: DiskAllowance::default(),
+            backoff: OptimisticBackoff::default(),
         }
     }
 
@@ -133,6 +137,9 @@ impl Pacemaker {
         // A notarization that follows a timeout shows as well that the margins are too short.
         if is_nullified || self.attempt_count > 0 {
             self.disk.handle_failed_view(now_ms);
+            if (self.proposals.get(&subject.view())).is_some_and(|times| times.is_optimistic) {
+                self.backoff.record_failure(subject.view());
+            }
             let score = self.failure_score + u64::from(!was_leader_suspected);
             self.failure_score = score.min(MAX_MARGIN_FACTOR * SCORE_PER_FACTOR - 1);
         }
@@ -173,6 +180,7 @@ impl Pacemaker {
                     false => now_ms,
                 },
                 tick_ms: ticks_ms.max().unwrap_or(0),
+                is_optimistic: !block.tick_votes.optimistic_indexes.is_empty(),
             };
             self.proposals.insert(view, times);
         }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use rubicon_master::{BlockKey, Mempool, TIMING, compute_quorum};
+use rubicon_master::{BlockKey, Mempool, TIMING};
 use rubicon_network::Channel;
 use rubicon_types::{NodeId, encode};
 
@@ -45,12 +45,8 @@ impl Reporter {
             if !mempool.has_header(collator, &block) {
                 return false;
             }
-            let (config, count) = (
-                &context.members.epoch.config,
-                mempool.count_supporters(&block),
-            );
-            let has_quorum =
-                count >= compute_quorum(config.shards[block.0.index()].committee.len());
+            let count = mempool.count_supporters(&block);
+            let has_quorum = mempool.has_quorum(&context.members.epoch.config, &block);
             let is_due = match pending.reported_count {
                 Some(_) if has_quorum => true,
                 Some(reported_count) if reported_count == count => false,

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use rubicon_master::{
-    LatenessReport, MasterBlock, MasterState, SyncStatement, TIMING, find_updated_window,
+    BlockKey, LatenessReport, MasterBlock, MasterState, StoredBlocks, SyncStatement, TIMING,
+    find_updated_window,
 };
 use rubicon_runtime::Priority;
 use rubicon_types::Hash;
@@ -36,6 +37,8 @@ struct Transition {
     parent: Arc<MasterState>,
     block: Arc<MasterBlock>,
     state: Arc<MasterState>,
+    /// The optimistic blocks that this validator has not stored yet.
+    awaited_blocks: Vec<BlockKey>,
 }
 
 impl Verification {
@@ -68,6 +71,7 @@ impl Verification {
         context: &mut Context,
         proposals: &mut Proposals,
         intake: &Intake,
+        stored_blocks: Option<&StoredBlocks>,
     ) -> Option<bool> {
         // The epoch's last block has no child, so it is proposed again until it is final. A quorum
         // has already accepted it, whatever its age is now.
@@ -75,7 +79,7 @@ impl Verification {
             let parent = proposals.poll_state(context, self.parent_hash)?;
             return Some(parent.config.epoch > context.members.epoch.number());
         }
-        match self.advance_checks(context, proposals, intake) {
+        match self.advance_checks(context, proposals, intake, stored_blocks) {
             Ok(false) => None,
             Ok(true) => {
                 let Transition { block, state, .. } = self.transition.take()?;
@@ -97,6 +101,7 @@ impl Verification {
         context: &mut Context,
         proposals: &mut Proposals,
         intake: &Intake,
+        stored_blocks: Option<&StoredBlocks>,
     ) -> Result<bool, String> {
         if self.transition.is_none()
             && context.is_clock_set
@@ -112,7 +117,7 @@ impl Verification {
                 context, self.view, parent, block, max_lag_ms,
             )?);
         }
-        let Some(transition) = &self.transition else {
+        let Some(transition) = &mut self.transition else {
             return Ok(false);
         };
         if !std::mem::replace(&mut self.has_started_checks, true) {
@@ -123,7 +128,12 @@ impl Verification {
             .block
             .time_ms
             .saturating_sub(TIMING.max_time_lead_ms);
-        Ok(is_checked && context.poll_chain_time(vote_time_ms))
+        // This is what makes a notarization the certificate of the optimistic headers.
+        (transition.awaited_blocks)
+            .retain(|block| stored_blocks.is_none_or(|stored| stored.find_header(block).is_none()));
+        Ok(is_checked
+            && transition.awaited_blocks.is_empty()
+            && context.poll_chain_time(vote_time_ms))
     }
 }
 
@@ -154,6 +164,7 @@ impl Transition {
             .map_err(|error| error.to_string())?;
         Ok(Self {
             parent,
+            awaited_blocks: block.list_optimistic_blocks().collect(),
             block,
             state: Arc::new(state),
         })

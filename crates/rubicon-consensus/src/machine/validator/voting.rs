@@ -141,6 +141,11 @@ impl Voting {
         self.pacemaker.disk.get_allowance_ms()
     }
 
+    /// Whether this validator's proposal may have optimistic headers now.
+    pub fn allows_optimistic_proposal(&self) -> bool {
+        !self.pacemaker.backoff.is_suspended(self.pacemaker.view())
+    }
+
     pub fn handle_sync(&mut self, context: &Context, number: u64) {
         if let Some(started_at_ms) = self.outbox.handle_sync(number) {
             (self.pacemaker.disk).record_sync(context.now.monotonic_ms - started_at_ms);
