@@ -4,13 +4,16 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice, merkle,
+    BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice,
+    hash_outcome_leaves,
 };
 
 use crate::{
     Executor, ExternalList,
-    hashing::StreamHasher,
+    diff::DiffBuilder,
+    hashing::{ListRootHasher, StreamHasher},
     prefetch::{prefetch, prefetch_start},
+    record::Results,
     sort::find_partition_points,
 };
 
@@ -77,8 +80,13 @@ impl<E: Executor> Block<E> {
     /// For each message of `slice`, which must be one of this block's, the last external that ran before its emission.
     /// That is its emitter, unless an internal message emitted it.
     pub fn list_emitters(&self, slice: &Slice) -> Vec<Option<&E::External>> {
+        const MAX_PREFETCHED_LTS: usize = 128;
         let offsets = slice.offsets();
         prefetch(offsets);
+        // The searches would take one miss for each level.
+        if self.external_lts.len() <= MAX_PREFETCHED_LTS * slice.len() {
+            prefetch(&self.external_lts[..]);
+        }
         (0..offsets.len()).for_each(|index| prefetch_start(slice.get_bytes_from(index)));
         let lts = Vec::from_iter(slice.iter().map(|message| message.lt));
         let get_emitter = |earlier_count: usize| {
@@ -101,7 +109,7 @@ impl<E: Executor> Block<E> {
     }
 
     #[inline]
-    pub(crate) fn get_leaves(&self) -> OutcomeLeaves<'_, E> {
+    fn get_leaves(&self) -> OutcomeLeaves<'_, E> {
         OutcomeLeaves {
             externals: &self.externals,
             outcomes: &self.outcomes,
@@ -137,7 +145,7 @@ impl<E: Executor> fmt::Debug for Block<E> {
 }
 
 /// The columns of a block's outcome leaves, in input order.
-pub(crate) struct OutcomeLeaves<'a, E: Executor> {
+struct OutcomeLeaves<'a, E: Executor> {
     pub externals: &'a [E::External],
     pub outcomes: &'a [u8],
     pub lts: &'a [u64],
@@ -157,19 +165,46 @@ impl<E: Executor> OutcomeLeaves<'_, E> {
             self.charges[index],
         )
     }
-
-    pub fn iter(&self) -> impl Iterator<Item = OutcomeLeaf> {
-        (0..self.externals.len()).map(|index| self.get_leaf(index))
-    }
-
-    pub fn build_tree(&self) -> merkle::Tree {
-        rubicon_types::build_outcome_tree(self.iter())
-    }
 }
 
-/// Adds `externals` to a [`Header::externals_hash`].
-pub(crate) fn hash_externals<E: Executor>(hasher: &mut StreamHasher, externals: &[E::External]) {
-    for external in externals {
-        hasher.write(E::get_witness(external));
+/// Derives and hashes what the header says about a block's externals, one batch at a time. Building and decoding share it.
+pub(crate) struct ExternalsRecorder {
+    pub diff: DiffBuilder,
+    /// Gives [`Header::externals_hash`].
+    pub witness_hasher: StreamHasher,
+    /// Gives [`Header::outcomes_root`].
+    pub outcomes_hasher: ListRootHasher,
+}
+
+impl ExternalsRecorder {
+    /// See [`DiffBuilder::new`].
+    pub fn new(shard_count: u8, expected_count: usize, expected_bytes: &[usize]) -> Self {
+        Self {
+            diff: DiffBuilder::new(shard_count, expected_count, expected_bytes),
+            witness_hasher: StreamHasher::with_capacity(80 * expected_count),
+            outcomes_hasher: ListRootHasher::default(),
+        }
+    }
+
+    /// Adds the next `externals`, whose results start at `first_index` of `results`.
+    pub fn add_externals<E: Executor>(
+        &mut self,
+        executor: &E,
+        externals: &[E::External],
+        results: &Results,
+        first_index: usize,
+    ) {
+        let leaves = OutcomeLeaves::<E> {
+            externals,
+            outcomes: &results.external_outcomes[first_index..],
+            lts: &results.external_lts[first_index..],
+            charges: &results.charges[first_index..],
+        };
+        let hashes = hash_outcome_leaves((0..externals.len()).map(|index| leaves.get_leaf(index)));
+        self.outcomes_hasher.add_leaves(hashes);
+        (self.diff).add_externals(executor, externals, leaves.outcomes, leaves.lts);
+        for external in externals {
+            self.witness_hasher.write(E::get_witness(external));
+        }
     }
 }

@@ -5,14 +5,15 @@ use rubicon_types::{Message, QueueDiff, ShardId, Slice};
 use crate::{
     Executor, Outbox,
     executor::{derive_messages, get_message, iterate_messages},
-    prefetch::prefetch_spare_capacity,
-    record::Results,
+    prefetch::{prefetch, prefetch_spare_capacity, prefetch_start},
     sort::sort_by_upper_half,
     workers::Workers,
 };
 
 /// The bits of a sort key: those of the shard, and then the first ones of the destination.
 const KEY_BITS: u32 = 22;
+/// The processor predicts the rest of a longer buffer.
+const MAX_PREFETCHED_BYTES: usize = 4 << 10;
 
 /// A block's outgoing messages by destination shard, in the order in which they were added.
 #[derive(Clone, Debug, Default)]
@@ -28,7 +29,7 @@ impl Buckets {
     #[inline(always)]
     pub fn push_message(&mut self, message: Message<'_>) {
         let shard = message.destination.shard(self.buffers.len() as u8);
-        let prefix = u32::from_be_bytes(message.destination.0.as_chunks().0[0]);
+        let prefix = message.destination.get_prefix().swap_bytes();
         let key = u32::from(shard.0) << self.prefix_bits | prefix >> (32 - self.prefix_bits);
         let buffer = &mut self.buffers[shard.index()];
         self.items.push(u64::from(key) << 32 | buffer.len() as u64);
@@ -66,6 +67,10 @@ impl DiffBuilder {
         outcomes: &[u8],
         lts: &[u64],
     ) {
+        for buffer in &self.0.buffers {
+            prefetch_start(&buffer[buffer.len()..]);
+            prefetch_spare_capacity(buffer);
+        }
         let mut outbox = Outbox::default();
         outbox.buckets = Some(std::mem::take(&mut self.0));
         for ((external, &outcome), &lt) in externals.iter().zip(outcomes).zip(lts) {
@@ -91,11 +96,14 @@ impl DiffBuilder {
         let mut tasks = Vec::from_iter((0..).zip(buckets.buffers).map(take_items));
         let task_length = tasks.len().div_ceil(workers.thread_count());
         let slices = workers.map(tasks.chunks_mut(task_length).collect(), |tasks| {
-            let mut unsorted = Vec::new();
-            let create_slice = |(buffer, items): &mut (Vec<u8>, &mut [u64])| {
+            let (mut unsorted, indexes) = (Vec::new(), 0..tasks.len());
+            let create_slice = |index: usize| {
+                let next = tasks.get(index + 1).map_or(&[][..], |(buffer, _)| buffer);
+                prefetch(&next[..next.len().min(MAX_PREFETCHED_BYTES)]);
+                let (buffer, items) = &mut tasks[index];
                 sort_messages(std::mem::take(buffer), items, &mut unsorted)
             };
-            Vec::from_iter(tasks.iter_mut().map(create_slice))
+            Vec::from_iter(indexes.map(create_slice))
         });
         QueueDiff::new((0..).map(ShardId).zip(slices.into_iter().flatten()))
     }
@@ -125,18 +133,4 @@ fn sort_messages(mut buffer: Vec<u8>, items: &mut [u64], unsorted: &mut Vec<u8>)
         buffer,
         items.iter().map(|&item| &unsorted[item as u32 as usize..]),
     )
-}
-
-/// Builds the diff of a block in one piece.
-pub(crate) fn derive_diff<E: Executor>(
-    executor: &E,
-    shard_count: u8,
-    externals: &[E::External],
-    results: &Results,
-    workers: Workers<'_>,
-) -> QueueDiff {
-    let mut builder = DiffBuilder::new(shard_count, externals.len(), &[]);
-    let (outcomes, lts) = (&results.external_outcomes, &results.external_lts);
-    builder.add_externals(executor, externals, outcomes, lts);
-    builder.finish(&results.emitted, workers)
 }

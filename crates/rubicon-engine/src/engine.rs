@@ -4,11 +4,10 @@ use bytes::Bytes;
 use rubicon_types::{EpochConfig, Hash, Header, Limits, MAX_SHARDS, ProcessingPosition, ShardId};
 
 use crate::{
-    Block, BlockError, Executor, ExternalBatch, ExternalList, InboundQueue, PlanError, ShardState,
-    block::hash_externals,
+    Block, BlockError, Executor, ExternalList, InboundQueue, PlanError, ShardState,
+    block::ExternalsRecorder,
     builder::split_externals,
     conversion::is_conversion,
-    diff::derive_diff,
     error::{check_field, check_parent},
     hashing::StreamHasher,
     planner::{PlanInputs, Schedule, plan_externals, plan_queue},
@@ -87,8 +86,9 @@ impl<E: Executor> Engine<E> {
     pub fn decode_block(
         &self,
         record: Bytes,
-        externals: Vec<E::External>,
+        externals: impl Into<ExternalList<E::External>>,
     ) -> Result<Block<E>, BlockError> {
+        let externals = externals.into();
         let Record {
             header,
             position,
@@ -103,21 +103,24 @@ impl<E: Executor> Engine<E> {
             header.external_count as usize,
             externals.len(),
         )?;
-        let mut externals_hasher = StreamHasher::default();
-        hash_externals::<E>(&mut externals_hasher, &externals);
+        let mut recorder = ExternalsRecorder::new(self.shard_count, externals.len(), &[]);
+        for (first_index, batch) in externals.list_batches() {
+            // Each part stays in the cache for all of its passes.
+            const PART_LENGTH: usize = 1024;
+            for (first_index, part) in (*first_index..)
+                .step_by(PART_LENGTH)
+                .zip(batch.chunks(PART_LENGTH))
+            {
+                recorder.add_externals(&self.executor, part, &results, first_index);
+            }
+        }
         check_field(
             "externals_hash",
             height,
             header.externals_hash,
-            externals_hasher.finish(),
+            recorder.witness_hasher.finish(),
         )?;
-        let diff = derive_diff(
-            &self.executor,
-            self.shard_count,
-            &externals,
-            &results,
-            Workers::default(),
-        );
+        let diff = recorder.diff.finish(&results.emitted, Workers::default());
         check_field("diff_root", height, header.diff_root, diff.root())?;
         check_field(
             "destinations",
@@ -128,7 +131,7 @@ impl<E: Executor> Engine<E> {
         let block = Block {
             header,
             position,
-            externals: ExternalList::from_iter([ExternalBatch::new(externals)]),
+            externals,
             outcomes: results.external_outcomes,
             bounces: results.bounces,
             external_lts: results.external_lts,
@@ -136,7 +139,7 @@ impl<E: Executor> Engine<E> {
             diff,
             record,
         };
-        let outcomes_root = block.get_leaves().build_tree().root();
+        let outcomes_root = recorder.outcomes_hasher.finish();
         check_field(
             "outcomes_root",
             height,

@@ -177,6 +177,12 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
         *self.address
     }
 
+    /// The account's address, without a copy.
+    #[inline]
+    pub fn get_address(&self) -> &'a Address {
+        self.address
+    }
+
     /// The block's chain time.
     #[inline]
     pub fn chain_time_ms(&self) -> u64 {

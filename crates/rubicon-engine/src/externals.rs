@@ -89,6 +89,11 @@ impl<X> ExternalList<X> {
         &batch[index - first_index]
     }
 
+    /// Each batch, after the index of its first external.
+    pub(crate) fn list_batches(&self) -> &[(usize, ExternalBatch<X>)] {
+        &self.batches
+    }
+
     pub(crate) fn push_batch(&mut self, batch: ExternalBatch<X>) {
         if !batch.is_empty() {
             self.concatenation.take();
@@ -103,6 +108,12 @@ impl<X> Default for ExternalList<X> {
             batches: Vec::new(),
             concatenation: OnceLock::new(),
         }
+    }
+}
+
+impl<X> From<Vec<X>> for ExternalList<X> {
+    fn from(externals: Vec<X>) -> Self {
+        Self::from_iter([ExternalBatch::new(externals)])
     }
 }
 

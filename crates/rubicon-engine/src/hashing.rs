@@ -1,9 +1,6 @@
 //! Hashers that take their input in pieces, and keep every SIMD lane busy.
 
-use rubicon_types::{
-    Hash,
-    merkle::{Tree, hash_blocks},
-};
+use rubicon_types::{Hash, batch_hash::hash_blocks_into, merkle::Tree};
 
 /// Hashes many small writes. BLAKE3 uses all SIMD lanes only on aligned runs of 16 KiB or more.
 #[derive(Default)]
@@ -55,38 +52,50 @@ impl StreamHasher {
 #[derive(Default)]
 pub(crate) struct ListRootHasher {
     /// By level from the leaves, the last nodes, whose parents have not been hashed.
-    levels: Vec<Vec<Hash>>,
+    levels: Vec<Vec<[u8; 32]>>,
 }
 
-impl ListRootHasher {
-    /// The nodes whose parents fill the SIMD lanes.
-    const BATCH_LENGTH: usize = 32;
+/// The nodes whose parents fill the SIMD lanes.
+const BATCH_LENGTH: usize = 32;
 
+impl ListRootHasher {
     pub fn add_leaves(&mut self, leaves: Vec<Hash>) {
-        let (mut nodes, mut depth) = (leaves, 0);
+        let (mut nodes, mut depth) = (Vec::from_iter(leaves.into_iter().map(|leaf| leaf.0)), 0);
         while !nodes.is_empty() {
             if depth == self.levels.len() {
-                self.levels.push(Vec::new());
+                self.levels.push(Vec::with_capacity(BATCH_LENGTH));
             }
             let level = &mut self.levels[depth];
-            level.append(&mut nodes);
-            let rest = level.split_off(level.len() - level.len() % Self::BATCH_LENGTH);
-            (nodes, depth) = (hash_parents(std::mem::replace(level, rest)), depth + 1);
+            nodes.splice(..0, level.drain(..));
+            level.extend(nodes.drain(nodes.len() - nodes.len() % BATCH_LENGTH..));
+            hash_parents(&mut nodes);
+            depth += 1;
         }
     }
 
-    pub fn finish(mut self) -> Hash {
-        let mut top_level = self.levels.pop().unwrap_or_default();
-        let add_level = |nodes: Vec<Hash>, level| hash_parents([level, nodes].concat());
-        top_level.extend(self.levels.into_iter().fold(Vec::new(), add_level));
-        Tree::new(top_level).root()
+    pub fn finish(self) -> Hash {
+        let mut nodes = Vec::new();
+        for level in self.levels {
+            hash_parents(&mut nodes);
+            nodes.splice(..0, level);
+        }
+        Tree::new(nodes.into_iter().map(Hash).collect()).root()
     }
 }
 
-fn hash_parents(nodes: Vec<Hash>) -> Vec<Hash> {
-    let mut nodes = Vec::from_iter(nodes.into_iter().map(|node| node.0));
+/// Replaces `nodes` by their parents.
+fn hash_parents(nodes: &mut Vec<[u8; 32]>) {
     nodes.resize(nodes.len().next_multiple_of(2), [0; 32]);
-    hash_blocks::<64>(nodes.as_flattened().as_chunks().0)
+    let mut parents = [[0; 32]; BATCH_LENGTH / 2];
+    for start in (0..nodes.len()).step_by(BATCH_LENGTH) {
+        let pairs = nodes[start..].as_flattened().as_chunks::<64>().0;
+        let count = pairs.len().min(parents.len());
+        let inputs: [_; BATCH_LENGTH / 2] =
+            std::array::from_fn(|index| &pairs[index.min(count - 1)]);
+        hash_blocks_into(&inputs[..count], &mut parents);
+        nodes[start / 2..][..count].copy_from_slice(&parents[..count]);
+    }
+    nodes.truncate(nodes.len() / 2);
 }
 
 #[cfg(test)]

@@ -49,7 +49,7 @@ pub use rubicon_types::{
     varint,
 };
 pub use state::{
-    AccountDirectory, AddressStore, ChunkId, ChunkReader, Manifest, MemoryAddresses, Replay,
-    ShardState, StateImport, StateSnapshot,
+    AccountDirectory, AddressStore, ChunkId, ChunkReader, Manifest, MappedAddresses,
+    MemoryAddresses, Replay, ShardState, StateImport, StateSnapshot,
 };
 pub use workers::SlotPool;

@@ -3,6 +3,9 @@
 
 /// The items that a loop prefetches at once.
 pub(crate) const BATCH_LENGTH: usize = 16;
+/// The iterations between a prefetch and the use of its line, in a loop that does little else. A miss takes over
+/// 200 ns on a virtual machine, and such a loop about 5 ns per iteration (`journal/flat-engine.md`).
+pub(crate) const PREFETCH_DISTANCE: usize = 48;
 const LINE_BYTES: usize = 64;
 
 /// Starts loading the cache lines of `value`, without waiting for them.
@@ -26,12 +29,12 @@ pub(crate) fn prefetch_ends<T>(items: &[T]) {
     prefetch_line(range.end.cast::<i8>().wrapping_sub(1));
 }
 
-/// Starts loading the two cache lines that follow the last one of `items`.
+/// Starts loading two cache lines, from 128 bytes after the end of `items`.
 #[inline]
 pub(crate) fn prefetch_spare_capacity<T>(items: &[T]) {
     let end = items.as_ptr_range().end.cast::<i8>();
-    prefetch_line(end.wrapping_add(LINE_BYTES));
     prefetch_line(end.wrapping_add(2 * LINE_BYTES));
+    prefetch_line(end.wrapping_add(3 * LINE_BYTES));
 }
 
 /// Starts loading the two cache lines at the start of `bytes`, which hold most of a message.
@@ -53,9 +56,11 @@ fn prefetch_line(address: *const i8) {
 #[inline]
 fn prefetch_line(_address: *const i8) {}
 
-/// Splits `items` into batches, and pairs each with the next, which the loop should prefetch.
+/// Splits `items` into batches, and pairs each with the items that the loop should prefetch before it. Those
+/// are [`PREFETCH_DISTANCE`] ahead.
 #[inline]
 pub(crate) fn pair_batches<T>(items: &[T]) -> impl Iterator<Item = (&[T], &[T])> {
-    let upcoming = items.chunks(BATCH_LENGTH).skip(1).chain([&[][..]]);
-    items.chunks(BATCH_LENGTH).zip(upcoming)
+    let (first, rest) = items.split_at(items.len().min(PREFETCH_DISTANCE));
+    let upcoming = std::iter::once(first).chain(rest.chunks(BATCH_LENGTH));
+    (items.chunks(BATCH_LENGTH)).zip(upcoming.chain(std::iter::repeat(&[][..])))
 }

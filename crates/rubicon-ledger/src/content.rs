@@ -156,11 +156,12 @@ impl PaymentContent {
 /// The length of `max_fee` and `nonce` in a payment with `flags`.
 #[inline]
 pub(crate) fn count_optional_bytes(flags: u8) -> usize {
-    (flags & (HAS_MAX_FEE | HAS_NONCE)).count_ones() as usize * size_of::<u64>()
+    let count_bytes = |flag: u8| usize::from(flags & flag != 0) * size_of::<u64>();
+    count_bytes(HAS_MAX_FEE) + count_bytes(HAS_NONCE)
 }
 
 /// Reads a payment's content, and returns its signers.
-#[inline]
+#[inline(always)]
 pub(crate) fn validate_content<'a>(
     reader: &mut ByteReader<'a>,
 ) -> Result<&'a [[u8; 32]], DecodeError> {

@@ -259,12 +259,12 @@ impl Payments {
     fn refuses_credit(&self, slot: &mut SlotContext<'_, Account>, amount: u64) -> bool {
         let is_closed = slot.get_account().map(|account| account.is_closed());
         // Converted credits and forwarding rules of protocol version 1 can still name such an address.
-        crate::has_small_order(&slot.address())
+        crate::has_small_order(slot.get_address())
             || is_closed.unwrap_or_else(|| {
                 !self
                     .opening_rule
                     .can_open_account(slot.parent_account_count(), amount)
-                    || !crate::public_keys::is_curve_point(&slot.address())
+                    || !crate::public_keys::is_curve_point(slot.get_address())
             })
     }
 
@@ -272,7 +272,7 @@ impl Payments {
     fn accept_transfer(
         &self,
         account: &mut Account,
-        address: Address,
+        address: &Address,
         transfer: Transfer,
         chain_time_ms: u64,
         outbox: &mut Outbox,
@@ -294,12 +294,12 @@ impl Payments {
             Some(rule) if share > 0 => {
                 let forwarded = Transfer {
                     hops: transfer.hops + 1,
-                    sender: address,
+                    sender: *address,
                     amount: share,
                     ..transfer
                 };
                 // An edge to itself means that an account's own bounces queue up.
-                match rule.target == address {
+                match rule.target == *address {
                     true => outbox.send(rule.target, &forwarded.encode()),
                     false => outbox.forward(rule.target, &forwarded.encode()),
                 }
@@ -424,8 +424,8 @@ impl Executor for Payments {
         let Ok(transfer) = Transfer::decode(payload) else {
             return MALFORMED_PAYLOAD;
         };
-        let address = slot.address();
-        let is_fee_pool = is_fee_pool(&address, slot.shard());
+        let address = slot.get_address();
+        let is_fee_pool = is_fee_pool(address, slot.shard());
         if is_fee_pool && let Some(outcome) = self.run_fee_pool(slot, transfer, outbox) {
             return outcome.into();
         }
@@ -437,7 +437,7 @@ impl Executor for Payments {
             }
             let bounce = Transfer {
                 kind: TransferKind::Bounce,
-                sender: address,
+                sender: *address,
                 ..transfer
             };
             outbox.send(transfer.sender, &bounce.encode());

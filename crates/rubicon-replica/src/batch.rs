@@ -8,7 +8,7 @@ use std::sync::{
 use bytes::Bytes;
 use parking_lot::RwLock;
 use rubicon_engine::{
-    AccountDirectory, Application, Executor, ExternalBatch, ExternalOf, ShardState,
+    AccountDirectory, Application, Executor, ExternalBatch, ExternalOf, MappedAddresses, ShardState,
 };
 use rubicon_shard::BatchSummary;
 use rubicon_types::{Address, DecodeError, Hash};
@@ -81,6 +81,11 @@ impl BatchCodec {
     /// See [`AccountDirectory::read_unchecked_addresses`].
     pub(crate) fn read_unchecked_addresses(&self, indexes: &[u32]) -> Option<Vec<Address>> {
         self.directory.read().read_unchecked_addresses(indexes)
+    }
+
+    /// See [`AccountDirectory::map_addresses`].
+    pub(crate) fn map_addresses(&self) -> Option<Arc<dyn MappedAddresses>> {
+        self.directory.read().map_addresses()
     }
 
     /// Restores the concatenated externals of the untrusted `batch`.

@@ -146,7 +146,7 @@ fn restore_batch<A: Application>(
     if received.form == BatchForm::Stored {
         return Some(received.bytes.clone()).filter(has_hash);
     }
-    let restored = restore_indexed_batch(shards, process.genesis.shard_count(), &received.bytes);
+    let restored = restore_indexed_batch(process, shards, &received.bytes);
     let Some(bytes) = restored.filter(has_hash) else {
         metrics::counter!("rubicon_index_failures_total").increment(1);
         (process.network).send(received.origin, Channel::IndexFailure, Bytes::new());

@@ -74,6 +74,13 @@ impl<A: Application> std::ops::Deref for BlockStore<A> {
     }
 }
 
+/// The view would keep the address file of a shard that has left the process.
+impl<A: Application> Drop for BlockStore<A> {
+    fn drop(&mut self) {
+        self.process.address_table.replace_view(self.id, None);
+    }
+}
+
 impl<A: Application> BlockStore<A> {
     pub fn new(
         application: &A,

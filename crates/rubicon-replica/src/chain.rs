@@ -321,6 +321,8 @@ impl<A: Application> SharedChain<A> {
     fn publish_final_state(&self, chain: &Chain<A>) -> FinalTip {
         let header = chain.state.final_header();
         self.blocks.codec.add_accounts(&chain.state);
+        (self.blocks.process.address_table)
+            .replace_view(self.blocks.id, self.blocks.codec.map_addresses());
         self.inbound
             .set_position(header, chain.state.final_position());
         self.blocks.status.send_modify(|status| {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rubicon_engine::{Application, Block, EngineOf};
+use rubicon_engine::{Application, Block, EngineOf, ExternalList};
 use rubicon_types::Hash;
 
 use crate::{batch::Batch, protocol::BlockBody};
@@ -29,9 +29,10 @@ impl<A: Application> PreparedBlock<A> {
         record: Vec<u8>,
         batches: Vec<Arc<Batch<A>>>,
     ) -> Result<Self, String> {
-        let externals: Vec<_> = batches.iter().map(|batch| &batch.externals[..]).collect();
+        let externals =
+            ExternalList::from_iter(batches.iter().map(|batch| batch.externals.clone()));
         let block = engine
-            .decode_block(record.into(), externals.concat())
+            .decode_block(record.into(), externals)
             .map_err(|error| error.to_string())?;
         let prepared = Self::new(block, batches);
         if prepared.hash != hash {

@@ -9,8 +9,8 @@ use rubicon_types::{Epoch, Hash, Placement};
 use tokio::sync::watch;
 
 use crate::{
-    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults, peers::Peers,
-    service::ServiceQueue, uplink::Uplink,
+    backlog::Backlog, capacity::Capacity, config::ReplicaConfig, faults::SliceFaults,
+    indexed_batches::AddressTable, peers::Peers, service::ServiceQueue, uplink::Uplink,
 };
 
 /// Signs and verifies in one epoch.
@@ -55,6 +55,7 @@ pub(crate) struct Process {
     pub service: ServiceQueue,
     /// The highest master block that a catch-up has requested in advance. It is locked during that request.
     pub prefetched_master_height: tokio::sync::Mutex<u64>,
+    pub address_table: AddressTable,
     pub slice_faults: SliceFaults,
     pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
@@ -77,6 +78,7 @@ impl Process {
             peers,
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             prefetched_master_height: Default::default(),
+            address_table: AddressTable::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),

@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
-use rubicon_engine::AddressStore;
+use rubicon_engine::{AddressStore, MappedAddresses};
 use rubicon_types::Address;
 use tokio::sync::Notify;
 
@@ -26,7 +26,7 @@ const ADDRESS_BYTES: usize = size_of::<Address>();
 /// Up to this many new addresses wait in memory, so that finalizing a block makes no system call.
 const MAX_BUFFERED_ADDRESSES: usize = 1 << 17;
 /// An address is requested from memory this many lookups before its use.
-const PREFETCH_DISTANCE: usize = 16;
+const PREFETCH_DISTANCE: usize = 48;
 /// A lookup of one in this many accounts tests whether its page is in the page cache.
 const CACHE_PROBE_INTERVAL: usize = 1021;
 
@@ -50,7 +50,7 @@ pub struct AddressFile {
 struct Content {
     /// The length of the file, in addresses.
     stored_count: usize,
-    mapping: Option<FileMapping>,
+    mapping: Option<Arc<FileMapping>>,
     /// The index of the first address in `buffer`.
     buffer_start: usize,
     /// Addresses that replace or extend those of the file.
@@ -220,12 +220,13 @@ impl AddressFile {
     fn extend_mapping(&self, file: &dyn DiskFile, stored_count: usize) -> Result<()> {
         let length = stored_count * ADDRESS_BYTES;
         let mapped_length =
-            (self.content.read().mapping.as_ref()).map_or(0, FileMapping::get_length);
+            (self.content.read().mapping.as_ref()).map_or(0, |mapping| mapping.get_length());
         let mut mapping = None;
         if length > mapped_length {
             // A new mapping faults each page again, so it leaves room to grow.
             let result = file.create_mapping(4 * length);
-            mapping = self.report_failure(result.with_context("map", &self.file_name))?;
+            mapping =
+                (self.report_failure(result.with_context("map", &self.file_name))?).map(Arc::new);
         }
         let mut content = self.content.write();
         content.stored_count = content.stored_count.max(stored_count);
@@ -322,6 +323,18 @@ impl AddressStore for AddressFile {
         self.copy_range(&content, first_index, output);
     }
 
+    /// Declines while pages are missing from the page cache, because faults would read them one at a time.
+    fn map_addresses(&self, max_count: usize) -> Option<Arc<dyn MappedAddresses>> {
+        let content = self.content.read();
+        let unbuffered_count =
+            (content.buffer.first()).map_or(usize::MAX, |_| content.buffer_start);
+        let view = MappedPrefix {
+            mapping: content.mapping.clone()?,
+            count: max_count.min(content.stored_count).min(unbuffered_count),
+        };
+        (!self.is_cold.load(Ordering::Relaxed)).then(|| Arc::new(view) as _)
+    }
+
     fn report_damage(&self, chunk_number: u32) {
         tracing::error!(
             file_name = self.file_name,
@@ -330,6 +343,26 @@ impl AddressStore for AddressFile {
         );
         metrics::counter!("rubicon_store_damage_total").increment(1);
         self.damage_reported.notify_one();
+    }
+}
+
+/// The first `count` addresses of the file.
+struct MappedPrefix {
+    mapping: Arc<FileMapping>,
+    count: usize,
+}
+
+impl MappedAddresses for MappedPrefix {
+    fn prefetch_address(&self, index: u32) {
+        self.mapping.prefetch_line(index as usize * ADDRESS_BYTES);
+    }
+
+    fn read_address(&self, index: u32, output: &mut Address) -> bool {
+        let is_mapped = (index as usize) < self.count;
+        if is_mapped {
+            output.0 = self.mapping.read_array(index as usize * ADDRESS_BYTES);
+        }
+        is_mapped
     }
 }
 

@@ -23,11 +23,17 @@ pub struct Address(pub [u8; 32]);
 pub struct AddressError(&'static str);
 
 impl Address {
+    /// The first four bytes, little-endian.
+    #[inline(always)]
+    pub fn get_prefix(&self) -> u32 {
+        // A shorter read makes the compiler copy the address in overlapping parts, which stalls store forwarding.
+        u128::from_le_bytes(self.0.as_chunks().0[0]) as u32
+    }
+
     /// The account's shard: its first four bytes, little-endian, modulo `shard_count`.
     #[inline]
     pub fn shard(&self, shard_count: u8) -> ShardId {
-        let prefix = u32::from_le_bytes(*self.0.first_chunk().expect("an address has 32 bytes"));
-        ShardId((prefix % u32::from(shard_count)) as u8)
+        ShardId((self.get_prefix() % u32::from(shard_count)) as u8)
     }
 }
 

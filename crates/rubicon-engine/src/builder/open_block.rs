@@ -1,16 +1,13 @@
 //! The results and partial hashes of a block that is being built.
 
-use rubicon_types::{
-    Bounce, BounceList, Charge, Hash, Header, ProcessingPosition, hash_outcome_leaves,
-};
+use rubicon_types::{Bounce, BounceList, Charge, Hash, Header, ProcessingPosition};
 
 use crate::{
     Block, BuildStatus, Engine, Executor, ExternalBatch, ExternalList, SlotPool,
-    block::{OutcomeLeaves, hash_externals},
-    diff::DiffBuilder,
+    block::ExternalsRecorder,
     execution::{EdgeCounts, Effects, Execution},
     executor::BlockContext,
-    hashing::{ListRootHasher, StreamHasher},
+    hashing::StreamHasher,
     planner::{PlannedSlice, QueuePlan, Schedule},
     record::{Results, encode_record},
     state::{LoadedAccounts, NO_INDEX, OpenAccounts},
@@ -37,11 +34,9 @@ pub(crate) struct OpenBlock<E: Executor> {
     emitted: Vec<u8>,
     bounces: Vec<Bounce>,
     edge_counts: EdgeCounts,
-    diff: DiffBuilder,
-    externals_hasher: StreamHasher,
+    recorder: ExternalsRecorder,
     /// Set with the queue.
     groups_hasher: StreamHasher,
-    outcomes_hasher: ListRootHasher,
 }
 
 impl<E: Executor> OpenBlock<E> {
@@ -70,10 +65,8 @@ impl<E: Executor> OpenBlock<E> {
             emitted: Vec::new(),
             bounces: Vec::new(),
             edge_counts: EdgeCounts::default(),
-            diff: DiffBuilder::new(shard_count, expected_count, slice_sizes),
-            externals_hasher: StreamHasher::with_capacity(64 * capacity),
+            recorder: ExternalsRecorder::new(shard_count, expected_count, slice_sizes),
             groups_hasher: StreamHasher::default(),
-            outcomes_hasher: ListRootHasher::default(),
         }
     }
 
@@ -117,8 +110,9 @@ impl<E: Executor> OpenBlock<E> {
         self.item_count += item_count;
         Workers::new(pool, item_count >= MIN_PARALLEL_ITEMS).join(
             || accounts.store_accounts(&schedule.accounts, loaded, &effects.created_accounts),
-            || self.record_externals(&engine.executor, batch),
+            || (self.recorder).add_externals(&engine.executor, batch, &self.results, first_index),
         );
+        self.externals.push_batch(batch.clone());
     }
 
     /// Runs `plan`, stores its results, and keeps what the header says about the queue.
@@ -208,23 +202,6 @@ impl<E: Executor> OpenBlock<E> {
         }
     }
 
-    /// Appends and hashes `externals`, whose results are the last ones recorded.
-    fn record_externals(&mut self, executor: &E, externals: &ExternalBatch<E::External>) {
-        let first_index = self.externals.len();
-        let leaves = OutcomeLeaves::<E> {
-            externals,
-            outcomes: &self.results.external_outcomes[first_index..],
-            lts: &self.results.external_lts[first_index..],
-            charges: &self.results.charges[first_index..],
-        };
-        self.outcomes_hasher
-            .add_leaves(hash_outcome_leaves(leaves.iter()));
-        self.diff
-            .add_externals(executor, externals, leaves.outcomes, leaves.lts);
-        hash_externals::<E>(&mut self.externals_hasher, externals);
-        self.externals.push_batch(externals.clone());
-    }
-
     /// Computes what needs every message: the slices, the tops of the trees, and the record.
     pub fn finish(
         self,
@@ -235,13 +212,13 @@ impl<E: Executor> OpenBlock<E> {
         (results.emitted, results.bounces) = (self.emitted.into(), BounceList::new(self.bounces));
         let workers = Workers::new(pool, self.item_count >= MIN_PARALLEL_ITEMS);
         let (diff, update) = workers.join(
-            || self.diff.finish(&results.emitted, workers),
+            || self.recorder.diff.finish(&results.emitted, workers),
             || accounts.finish(),
         );
         header.total_fees = header.total_fees.wrapping_add(header.fees);
         header.external_count = self.status.external_count;
-        header.externals_hash = self.externals_hasher.finish();
-        header.outcomes_root = self.outcomes_hasher.finish();
+        header.externals_hash = self.recorder.witness_hasher.finish();
+        header.outcomes_root = self.recorder.outcomes_hasher.finish();
         header.groups_hash = Schedule::finish_groups_hash(self.groups_hasher, header.end_lt);
         self.edge_counts.write_summary(&mut header.progress);
         header.bounce_count = results.bounces.as_slice().len() as u32;

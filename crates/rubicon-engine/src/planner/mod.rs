@@ -29,7 +29,7 @@ use self::{
 };
 use crate::{
     Executor, InboundQueue, PlanError,
-    prefetch::{BATCH_LENGTH, prefetch_start},
+    prefetch::{BATCH_LENGTH, PREFETCH_DISTANCE, prefetch, prefetch_start},
 };
 
 /// The work of opening a segment or searching a slice.
@@ -92,6 +92,7 @@ pub(crate) fn plan_externals<E: Executor>(
     accounts.reserve(externals.len());
     let (mut lt, mut work, mut byte_count) = (start_lt, 0u64, 0);
     for (index, external) in externals.iter().enumerate() {
+        (externals.get(index + PREFETCH_DISTANCE)).inspect(|&upcoming| prefetch(upcoming));
         (externals.get(index + BATCH_LENGTH)).inspect(|upcoming| prefetch_start(upcoming.as_ref()));
         let cost = executor.declare_external(external);
         let account = accounts.insert(&E::get_sender(external).0);

@@ -16,7 +16,7 @@ use rubicon_types::{
 };
 
 use super::{
-    AddressStore,
+    AddressStore, MappedAddresses,
     bucket_pool::BucketPool,
     index::{AddressIndex, NO_INDEX, find_position},
     nodes::NodeArray,
@@ -29,7 +29,7 @@ use crate::{
 };
 
 /// The lookups whose cache misses overlap.
-pub(super) const LOOKUP_BATCH_LENGTH: usize = 256;
+pub(super) const LOOKUP_BATCH_LENGTH: usize = 512;
 
 #[derive(Debug)]
 pub(crate) struct AddressBook {
@@ -131,6 +131,12 @@ impl AddressBook {
         drop(tables);
         self.store.read_addresses(indexes, output);
         (recent.into_iter()).for_each(|(position, address)| output[position] = address);
+    }
+
+    /// A view of the addresses that lookups read from the store.
+    pub(super) fn map_addresses(&self) -> Option<Arc<dyn MappedAddresses>> {
+        let count = self.tables.read().get_recent_start();
+        self.store.map_addresses(count)
     }
 
     /// The unchecked addresses at `indexes`.

@@ -1,6 +1,6 @@
 //! Where a shard's final addresses are kept.
 
-use std::{fmt::Debug, io};
+use std::{fmt::Debug, io, sync::Arc};
 
 use parking_lot::RwLock;
 use rubicon_types::Address;
@@ -21,9 +21,24 @@ pub trait AddressStore: Debug + Send + Sync {
         self.read_addresses(&Vec::from_iter((first_index..).take(output.len())), output);
     }
 
+    /// A view of up to `_max_count` first addresses, if they are in memory. It may miss later writes.
+    fn map_addresses(&self, _max_count: usize) -> Option<Arc<dyn MappedAddresses>> {
+        None
+    }
+
     /// Called when the engine finds a wrong address in the chunk with `_chunk_number`; see
     /// [`ShardState::repair_addresses`](crate::ShardState::repair_addresses).
     fn report_damage(&self, _chunk_number: u32) {}
+}
+
+/// Reads the first addresses of an [`AddressStore`] without a lock, so that a caller can overlap the cache
+/// misses of many shards.
+pub trait MappedAddresses: Send + Sync {
+    /// Starts loading the address at `index`, which may be out of range.
+    fn prefetch_address(&self, index: u32);
+
+    /// Copies the unchecked address at `index` to `output`. Returns false if it is out of range.
+    fn read_address(&self, index: u32, output: &mut Address) -> bool;
 }
 
 const PAGE_LENGTH: usize = 1024;

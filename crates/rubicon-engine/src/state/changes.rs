@@ -11,7 +11,11 @@ use rubicon_types::{Address, ByteReader, DecodeError};
 
 use super::columns::Columns;
 use super::extension_table::prefetch_extensions;
-use crate::{AccountState, prefetch::BATCH_LENGTH, varint};
+use crate::{
+    AccountState,
+    prefetch::{BATCH_LENGTH, PREFETCH_DISTANCE},
+    varint,
+};
 
 /// What a block does to the accounts.
 #[derive(Debug, Default)]
@@ -32,9 +36,9 @@ pub(super) fn encode_changes<A: AccountState>(
     let mut body = Vec::with_capacity(10 * previous.len() + 40 * created.len());
     let (mut next_index, mut updated_count) = (0, 0);
     for position in 0..previous.len() {
-        (previous.get(position + BATCH_LENGTH))
+        (previous.get(position + PREFETCH_DISTANCE))
             .inspect(|&&(index, _)| columns.plain.prefetch(index));
-        if position.is_multiple_of(BATCH_LENGTH) {
+        if !columns.extensions.is_empty() && position.is_multiple_of(BATCH_LENGTH) {
             let batch = previous[position..].iter().take(BATCH_LENGTH);
             (batch.clone()).for_each(|(_, old)| prefetch_extensions(old.as_parts().1));
             (columns.extensions).prefetch_accounts(batch.map(|&(index, _)| index));
@@ -74,7 +78,7 @@ impl<A: AccountState> Changes<A> {
             .take_while(|&index| index < account_count)
             .map(|index| columns.plain.prefetch(index as u32))
             .fuse();
-        upcoming.nth(BATCH_LENGTH);
+        upcoming.nth(PREFETCH_DISTANCE);
         for _ in 0..updated_count {
             upcoming.next();
             let index = next_index.saturating_add(varint::read(reader)?);

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     AccountState, BlockError,
-    prefetch::{BATCH_LENGTH, pair_batches},
+    prefetch::{BATCH_LENGTH, PREFETCH_DISTANCE, pair_batches},
     sort::sort_by_upper_half,
 };
 
@@ -120,7 +120,8 @@ impl Columns {
     ) -> Vec<(u32, A)> {
         let indexes = entries.clone().map(|(index, _)| index);
         let writer = self.plain.start_writing(indexes.clone());
-        let (mut upcoming, mut batches) = (indexes.clone().skip(BATCH_LENGTH), indexes);
+        let (mut upcoming, mut batches) = (indexes.clone(), indexes);
+        (upcoming.by_ref().take(PREFETCH_DISTANCE)).for_each(|index| writer.prefetch(index));
         let mut previous = Vec::with_capacity(entries.size_hint().1.unwrap_or(0));
         let mut changes = Vec::new();
         for (index, account) in entries {

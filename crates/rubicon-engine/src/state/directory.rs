@@ -5,7 +5,7 @@ use std::{collections::VecDeque, sync::Arc};
 use rubicon_types::{Address, MAX_UNFINALIZED_BLOCKS};
 
 use super::{
-    ShardState,
+    MappedAddresses, ShardState,
     address_book::{AddressBook, LOOKUP_BATCH_LENGTH},
     index::NO_INDEX,
 };
@@ -82,6 +82,11 @@ impl AccountDirectory {
         (indexes.chunks(LOOKUP_BATCH_LENGTH).zip(batches))
             .for_each(|(indexes, addresses)| book.read_addresses(indexes, addresses));
         Some(addresses)
+    }
+
+    /// A view of most of the addresses, as [`Self::read_unchecked_addresses`] returns them.
+    pub fn map_addresses(&self) -> Option<Arc<dyn MappedAddresses>> {
+        self.book.as_ref()?.map_addresses()
     }
 
     /// The book, if all of `indexes` are final in it.

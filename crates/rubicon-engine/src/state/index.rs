@@ -10,8 +10,8 @@ use crate::prefetch::{prefetch, prefetch_ends};
 
 /// Stands for the index of an account that does not exist.
 pub(crate) const NO_INDEX: u32 = u32::MAX;
-/// The lookups between a prefetch and the use of its line. A processor drops the prefetches of a longer burst.
-const STAGE_DISTANCE: usize = 10;
+/// The lookups between a prefetch and the use of its line.
+const STAGE_DISTANCE: usize = 31;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct AddressIndex {

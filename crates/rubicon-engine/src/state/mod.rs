@@ -28,7 +28,7 @@ use rubicon_types::{
 };
 
 pub use self::{
-    address_store::{AddressStore, MemoryAddresses},
+    address_store::{AddressStore, MappedAddresses, MemoryAddresses},
     checkpoint::{ChunkId, ChunkReader, Manifest, StateImport, StateSnapshot},
     directory::AccountDirectory,
     replay::Replay,

@@ -76,12 +76,12 @@ impl<A: AccountState> OpenAccounts<'_, A> {
                 (columns.book).find_batch(addresses, usize::MAX, indexes, prefetch_account);
             }
             (columns.extensions).prefetch_accounts(indexes.iter().copied());
-            accounts.extend(addresses.iter().zip(indexes).map(|(address, index)| {
+            for (address, index) in addresses.iter().zip(indexes) {
                 if *index == NO_INDEX {
-                    *index = *created_indexes.get(address)?;
+                    *index = created_indexes.get(address).copied().unwrap_or(NO_INDEX);
                 }
-                Some(columns.get_account(*index))
-            }));
+                accounts.push((*index != NO_INDEX).then(|| columns.get_account(*index)));
+            }
         }
         LoadedAccounts { accounts, indexes }
     }

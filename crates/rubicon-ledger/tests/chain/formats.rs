@@ -126,7 +126,7 @@ fn damaged_record_is_refused_or_has_another_header() {
         let decoded = engine.decode_block(record.into(), block.externals.to_vec());
         assert!(!decoded.is_ok_and(|decoded| decoded.header == block.header));
     }
-    let swapped = block.externals.iter().rev().cloned().collect();
+    let swapped = block.externals.iter().rev().cloned().collect::<Vec<_>>();
     assert!(engine.decode_block(block.record.clone(), swapped).is_err());
     assert!(
         engine

@@ -58,12 +58,12 @@ pub(super) fn encode_batch(
     [&header, prefix, &references, &unindexed].concat()
 }
 
-/// Restores a batch from the untrusted `indexed`. `get_addresses` resolves indexes of one shard. The
+/// Restores a batch from the untrusted `indexed`. `get_addresses` resolves account indexes. The
 /// caller must check the result's hash.
 pub(super) fn restore_batch(
     indexed: &[u8],
     shard_count: u8,
-    get_addresses: impl FnMut(ShardId, &[u32]) -> Option<Vec<Address>>,
+    get_addresses: impl FnOnce(&[(ShardId, u32)]) -> Option<Vec<Address>>,
 ) -> Option<Bytes> {
     let reader = &mut ByteReader::new(indexed);
     let mut read_number = |limit: usize| {
@@ -85,7 +85,7 @@ pub(super) fn restore_batch(
             accounts.push((ShardId((number % shard_count) as u8), index));
         }
     }
-    let mut resolved = map_by_shard(&accounts, shard_count, get_addresses)?;
+    let mut resolved = get_addresses(&accounts)?.into_iter();
     let mut batch = Vec::with_capacity(prefix_length + address_count * ADDRESS_BYTES);
     batch.extend_from_slice(prefix);
     for is_indexed in flags {
@@ -142,12 +142,12 @@ mod tests {
             Vec::from_iter((0..40).map(|index| (index % 4 > 0).then_some(u32::MAX - index)));
         let indexed = encode_batch(prefix, &addresses, &indexes, SHARD_COUNT);
         let restore = move |indexed: &[u8]| {
-            restore_batch(indexed, SHARD_COUNT, |shard, indexes| {
-                let get_address = |index: &u32| {
+            restore_batch(indexed, SHARD_COUNT, |accounts| {
+                let get_address = |&(shard, index): &(ShardId, u32)| {
                     (addresses.get((u32::MAX - index) as usize).copied())
                         .filter(|address| address.shard(SHARD_COUNT) == shard)
                 };
-                indexes.iter().map(get_address).collect()
+                accounts.iter().map(get_address).collect()
             })
         };
         (batch, indexed, Box::new(restore))

@@ -6,11 +6,13 @@
 //! send it addresses for a while. A false or missing answer thus costs bytes or one fetch, and never
 //! changes a block (`journal/recipient-indexes.md`).
 
+mod address_table;
 mod directory;
 mod encoding;
 mod query;
 mod sender;
 mod verifier;
 
+pub(crate) use address_table::AddressTable;
 pub(crate) use sender::BatchSender;
 pub(crate) use verifier::{restore_indexed_batch, serve_queries};

@@ -7,7 +7,10 @@ use rubicon_engine::Application;
 use rubicon_network::Channel;
 use rubicon_types::{decode, encode};
 
-use super::{encoding::restore_batch, query::IndexQuery};
+use super::{
+    encoding::{map_by_shard, restore_batch},
+    query::IndexQuery,
+};
 use crate::{
     blocks::BlockStore,
     context::{ShardMap, ShardMapWatch},
@@ -55,11 +58,17 @@ fn find_indexes<A: Application>(
 
 /// Restores a batch from the untrusted `indexed`. The caller must check its hash.
 pub(crate) fn restore_indexed_batch<A: Application>(
+    process: &Process,
     shards: &ShardMap<BlockStore<A>>,
-    shard_count: u8,
     indexed: &[u8],
 ) -> Option<Bytes> {
-    restore_batch(indexed, shard_count, |shard, indexes| {
-        shards.get(&shard)?.codec.read_unchecked_addresses(indexes)
+    let shard_count = process.genesis.shard_count();
+    let read_unmapped = |accounts: &[_]| {
+        let read_shard =
+            |shard, indexes: &[u32]| shards.get(&shard)?.codec.read_unchecked_addresses(indexes);
+        Some(map_by_shard(accounts, shard_count, read_shard)?.collect())
+    };
+    restore_batch(indexed, shard_count, |accounts| {
+        (process.address_table).read_addresses(accounts, read_unmapped)
     })
 }

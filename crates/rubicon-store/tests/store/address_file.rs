@@ -46,9 +46,34 @@ fn assert_matches_vector(file: &AddressFile, seed: u64) -> Vec<Address> {
         let get_expected = |index: &u32| expected.get(*index as usize).copied().unwrap_or_default();
         assert!(output.into_iter().eq(indexes.iter().map(get_expected)));
         assert_eq!(file.count_addresses(), u64::from(end));
+        if let Some(view) = file.map_addresses(expected.len() - 1) {
+            for index in &indexes {
+                let mut address = Address([1; 32]);
+                view.prefetch_address(*index);
+                let is_mapped = view.read_address(*index, &mut address);
+                assert!(!is_mapped || (*index < end - 1 && address == get_expected(index)));
+            }
+        }
     }
     assert!(read_range(file, 0..expected.len() as u32) == expected);
     expected
+}
+
+#[test]
+fn view_has_the_flushed_addresses_below_its_limit() {
+    let (file, addresses) = (AddressFile::create_temporary(), create_addresses(0..100));
+    file.write_range(0, &addresses[..90]).unwrap();
+    assert!(file.map_addresses(100).is_none());
+    file.flush().unwrap();
+    file.write_range(90, &addresses[90..]).unwrap();
+    for (max_count, expected_count) in [(100, 90), (64, 64)] {
+        let (view, mut address) = (file.map_addresses(max_count).unwrap(), Address::default());
+        let read_address = |index| view.read_address(index, &mut address).then_some(address);
+        assert_eq!(
+            Vec::from_iter((0..200).filter_map(read_address)),
+            addresses[..expected_count]
+        );
+    }
 }
 
 #[test]
