@@ -24,6 +24,7 @@ pub const CURSOR_BYTES: usize = LOCATION_BYTES + 4 + 8 + HASH_BYTES;
 const FULL_ID_PROTOCOL_VERSION: u32 = 3;
 
 /// What the cursors and entry ids of one block share.
+#[derive(Clone, Copy)]
 pub struct BlockIdentity {
     shard: ShardId,
     height: u64,

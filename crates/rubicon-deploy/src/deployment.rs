@@ -211,6 +211,7 @@ pub(crate) fn create_default_config(name: String, role: RoleKind) -> NodeConfig 
         min_resident_mib: 0,
         disk_budget_mib: None,
         retention_hours: None,
+        partition_duration_s: None,
         log_format: LogFormat::Text,
         enable_fault_hooks: false,
         join_api_urls: Vec::new(),

@@ -18,7 +18,7 @@ use crate::{
     checkpoints::MAX_UNSEALED_BYTES,
     database::{Database, Row},
     error::Result,
-    keys::{AccountIndex, Location, encode_index_key},
+    keys::{AccountIndex, Location, LocationCodec},
     legacy,
     reader::{Order, Reader},
     tip::{Anchor, ShardTip},
@@ -125,7 +125,10 @@ impl Reader<'_> {
 
     fn create_balance_row(&self, account: &Address, location: Location, balance: u64) -> Row {
         let prefix = self.encode_prefix(AccountIndex::Balances, account);
-        (encode_index_key(&prefix, location), encode(&balance).into())
+        (
+            LocationCodec::Fixed.encode_key(&prefix, location),
+            encode(&balance).into(),
+        )
     }
 
     /// Adds a balance row after the block at `height` for each of `balances`.

@@ -84,8 +84,13 @@ impl Reader<'_> {
 
     fn identify_block(&mut self, shard: ShardId, height: u64) -> Result<BlockIdentity> {
         let block = self.get_block(shard, height)?.id;
+        if let Some((_, identity)) = self.last_identity.filter(|(last, _)| *last == block) {
+            return Ok(identity);
+        }
         let row: BlockRow = self.read_part(block, BlockPart::Header)?;
-        Ok(BlockIdentity::new(&row.head.header, block.master_height))
+        let identity = BlockIdentity::new(&row.head.header, block.master_height);
+        self.last_identity = Some((block, identity));
+        Ok(identity)
     }
 
     /// The cursor after the message at `location`, whose block must be stored.

@@ -8,7 +8,8 @@ use rubicon_api::{
 };
 use rubicon_ledger::{SignedPayment, Verdict, decide_displaced, decide_payment};
 use rubicon_types::{
-    BounceList, CreditSet, Hash, SearchStep, SettlementSearch, ShardId, SourceBlock, encode, merkle,
+    BounceList, CreditSet, Hash, SearchStep, SettlementProof, SettlementSearch, ShardId,
+    SourceBlock, encode, merkle,
 };
 
 use crate::{
@@ -78,25 +79,33 @@ impl Reader<'_> {
     }
 
     /// The sender's first stored payment that used the sequence number of `payment` or a higher one.
-    fn find_sequence_user(&mut self, payment: &SignedPayment) -> Result<Option<Execution>> {
+    fn find_sequence_user(&self, payment: &SignedPayment) -> Result<Option<Execution>> {
         let (sender, sequence) = (payment.sender(), payment.sequence());
         let shard = self.get_shard(&sender);
         let prefix = self.encode_prefix(AccountIndex::Counter(payment.counter()), &sender);
         let locations = self.tip.get_shard(shard)?.get_locations();
-        let is_reached = |_, slot: &SlotRow| Ok(slot.next_sequence > sequence);
-        let Some((start, slot)) = self.search_rows(&prefix, locations, is_reached)? else {
-            return Ok(None);
-        };
-        for location in (start.0..).take(slot.message_count as usize).map(Location) {
-            if let Some(execution) = self.read_execution(shard, location)?
-                && execution.row.outcome.consumes_sequence()
-                && execution.payment.counter() == payment.counter()
-                && execution.payment.sequence() >= sequence
-            {
-                return Ok(Some(execution));
+        let find_user = |start: Location, slot: &SlotRow, order: Order| {
+            let mut reader = Reader::new(self.database, self.tip, self.partitions.clone());
+            for location in order.arrange(start.0..start.0 + u64::from(slot.message_count)) {
+                if let Some(execution) = reader.read_execution(shard, Location(location))?
+                    && execution.row.outcome.consumes_sequence()
+                    && execution.payment.counter() == payment.counter()
+                {
+                    if execution.payment.sequence() >= sequence {
+                        return Ok(Some(execution));
+                    } else if order == Order::NewestFirst {
+                        break;
+                    }
+                }
             }
+            Ok::<_, IndexerError>(None)
+        };
+        let is_reached =
+            |start, slot: &SlotRow| Ok(find_user(start, slot, Order::NewestFirst)?.is_some());
+        match self.search_rows(&prefix, locations, is_reached)? {
+            Some((start, slot)) => find_user(start, &slot, Order::OldestFirst),
+            None => Ok(None),
         }
-        Ok(None)
     }
 
     /// Fills `result` from the payment's own execution, or from the one that may have displaced it.
@@ -208,33 +217,51 @@ impl Reader<'_> {
             self.tip.check_lag(now_ms)?;
             return unavailable;
         };
-        let run_start_height = self
-            .read_part::<BlockRow>(last, BlockPart::Header)?
-            .run_start_height;
-        let first_height = run_start_height.max(tip.expired_height + 1);
-        let mut search = SettlementSearch::new(credits, first_height - 1, last.height);
+        let mut run_end = last;
         loop {
-            let Some((head, bounces)) =
-                self.read_search_block(shard, search.next_height(), first_height)?
-            else {
+            let run_start_height =
+                (self.read_part::<BlockRow>(run_end, BlockPart::Header)?).run_start_height;
+            let first_height = run_start_height.max(tip.expired_height + 1);
+            if let Some(proof) = self.search_settlement(&credits, first_height, last)? {
+                let block = self.prove_header(last)?;
+                return Ok(Some(SettlementEvidence { block, proof }));
+            }
+            // A partition that was built before its predecessor starts a run of its own.
+            let previous = Location::new(first_height - 1, 0);
+            let locations = previous.max(tip.get_locations().start)..previous.next();
+            let mut rows = self.list_rows::<BlockEntry>(
+                &encode_block_prefix(shard),
+                locations,
+                Order::OldestFirst,
+            );
+            if rows.next().transpose()?.is_none() {
                 return unavailable;
-            };
+            }
+            run_end = self.get_block(shard, previous.height())?.id;
+        }
+    }
+
+    /// The proof of `credits` that ends with `last`, if the stored blocks from `first_height` on suffice.
+    fn search_settlement(
+        &mut self,
+        credits: &CreditSet,
+        first_height: u64,
+        last: SourceBlock,
+    ) -> Result<Option<SettlementProof>> {
+        let mut search = SettlementSearch::new(credits.clone(), first_height - 1, last.height);
+        while let Some((head, bounces)) =
+            self.read_search_block(last.shard, search.next_height(), first_height)?
+        {
             match search.add_block(&head.header, &head.position, &bounces) {
                 SearchStep::Continue => {}
-                SearchStep::Found(proof)
-                    if proof
-                        .blocks
-                        .last()
-                        .is_some_and(|end| end.header.height == last.height) =>
-                {
-                    return Ok(Some(SettlementEvidence {
-                        block: self.prove_header(last)?,
-                        proof,
-                    }));
+                SearchStep::Found(proof) => {
+                    let end_height = proof.blocks.last().map(|end| end.header.height);
+                    return Ok((end_height == Some(last.height)).then_some(proof));
                 }
-                _ => return unavailable,
+                _ => break,
             }
         }
+        Ok(None)
     }
 
     /// The newest stored block if it alone proves `credits`, or else the first that has executed them.

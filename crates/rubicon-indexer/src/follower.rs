@@ -16,8 +16,10 @@ use crate::{
     ingest::TracedBlock,
     keys::{FIRST_TIME_KEY, encode_master_key},
     prefetch::{Prefetched, Prefetcher},
+    reader::Reader,
     references::write_recent_references,
-    rows::BlockRow,
+    rows::{BlockRow, RowFormat},
+    skip::predict_boundaries,
     source::{LoadedMasterBlock, find_parent},
     tip::ShardTip,
 };
@@ -31,9 +33,16 @@ const POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// The chain time between two moves of the retention window.
 const EXPIRY_INTERVAL_MS: u64 = 60_000;
 
-/// The chain time that a partition covers, unless the retention window has fewer than [`PARTITIONS_PER_WINDOW`].
-const MAX_PARTITION_MS: u64 = 24 * 3_600_000;
+/// The fewest partitions in a retention window.
 const PARTITIONS_PER_WINDOW: u64 = 8;
+
+/// How the follower divides the chain into partitions.
+#[derive(Clone, Copy)]
+pub(crate) struct PartitionPolicy {
+    pub max_duration_ms: u64,
+    /// No partition that starts below this master height is skipped.
+    pub min_skipped_height: u64,
+}
 
 /// Why the follower has stopped.
 pub(crate) enum Exit {
@@ -51,12 +60,14 @@ pub(crate) async fn follow_chain(
     history: &History,
     forks: &ForkGuard,
     checkpoint_request_path: &Path,
+    policy: PartitionPolicy,
     mut shutdown: impl Future<Output = ()> + Unpin,
 ) -> Result<Exit> {
     let tip = database.get_tip();
     let mut prefetcher = Prefetcher::start(history.clone(), tip.clone(), None);
     let mut inbounds = Vec::from_iter(tip.shards.keys().copied().map(Inbound::new));
     let mut checkpoints = Checkpoints::new(database.clone());
+    let duration_ms = (policy.max_duration_ms).min(tip.retention_ms / PARTITIONS_PER_WINDOW);
     if let Some(block) = &tip.master_block {
         forks.observe_block(&block.0, &block.1)?;
     }
@@ -85,17 +96,40 @@ pub(crate) async fn follow_chain(
             return checkpoints.close().await.map(|()| Exit::Halted);
         }
         // A conflict that is no fork: a recovery has abandoned the tip without listing it.
-        if let Some((next, summary)) = next.as_ref().zip(tip.get_summary())
-            && next.loaded.master.summary.height == summary.height + 1
-            && next.loaded.master.summary.parent_hash != summary.hash()
-        {
+        if (next.as_ref()).is_some_and(|next| tip.conflicts_with(&next.loaded.master.summary)) {
             return checkpoints.close().await.map(|()| Exit::Dropped);
         }
         let is_stalled = next.is_none();
         if let Some(next) = next {
             let time_ms = next.loaded.master.summary.time_ms;
-            while is_head_finished(database, time_ms).await? {
+            while is_head_finished(database, time_ms, duration_ms).await? {
                 checkpoints.start_partition().await?;
+            }
+            let height = tip.get_master_height();
+            if height == database.get_head().get_start_height()
+                && height >= policy.min_skipped_height
+                && height + 1 == next.loaded.master.summary.height
+            {
+                let boundaries = tokio::select! {
+                    () = &mut shutdown => return checkpoints.close().await.map(|()| Exit::Closed),
+                    boundaries = predict_boundaries(history.reader(), &tip, duration_ms) => boundaries,
+                };
+                if !boundaries.is_empty() {
+                    checkpoints.close().await?;
+                    let skip =
+                        move |reader: &mut Reader<'_>| reader.database.skip_partitions(&boundaries);
+                    database.run_job(skip).await?;
+                    let tip = database.get_tip();
+                    tracing::info!(
+                        start_height = height,
+                        end_height = tip.get_master_height(),
+                        "building the archived partitions beside the head"
+                    );
+                    inbounds = Vec::from_iter(tip.shards.keys().copied().map(Inbound::new));
+                    prefetcher = Prefetcher::start(history.clone(), tip, None);
+                    checkpoints = Checkpoints::new(database.clone());
+                    continue;
+                }
             }
             index_master_block(database, history, &mut inbounds, next).await?;
         }
@@ -126,12 +160,17 @@ pub(crate) async fn follow_chain(
 }
 
 /// Whether the head must end before the master block at `time_ms`.
-async fn is_head_finished(database: &Arc<Database>, time_ms: u64) -> Result<bool> {
+async fn is_head_finished(
+    database: &Arc<Database>,
+    time_ms: u64,
+    duration_ms: u64,
+) -> Result<bool> {
     let job = database.run_job(move |reader| {
         let head = reader.database.get_head();
-        let duration_ms = MAX_PARTITION_MS.min(reader.tip.retention_ms / PARTITIONS_PER_WINDOW);
-        let Some(first_time_ms) = head.get_row::<u64>(|trees| &trees.index, &FIRST_TIME_KEY)?
-        else {
+        if head.get_trees()?.format == RowFormat::Old {
+            return Ok(true);
+        }
+        let Some(first_time_ms) = head.get_index_row::<u64>(&FIRST_TIME_KEY)? else {
             let row = (FIRST_TIME_KEY.into(), encode(&time_ms).into());
             reader.database.insert_index_rows(vec![row]);
             return Ok(false);
@@ -211,15 +250,7 @@ pub(crate) async fn index_master_block(
             Gap::new(lost_heights, 0..=master.summary.time_ms).merge_into(&mut tip.lost_blocks);
         }
         tip.master_block = Some(Arc::new((master.summary.clone(), master.proof.clone())));
-        for (shard, new) in shard_tips {
-            // The anchor may have changed meanwhile.
-            tip.shards.entry(shard).and_modify(|old| {
-                *old = ShardTip {
-                    anchor: old.anchor,
-                    ..new
-                }
-            });
-        }
+        tip.replace_shards(shard_tips);
     });
     Ok(())
 }

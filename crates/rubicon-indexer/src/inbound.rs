@@ -8,7 +8,7 @@ use std::{
 use rubicon_engine::{BlockError, InboundQueue, InboundSlice, PlanError, Segment, SliceContent};
 use rubicon_ledger::{Payments, PaymentsEngine};
 use rubicon_types::{
-    BlockTrace, DecodeError, EpochConfig, Hash, Message, QueueKey, ShardId, ShardSet,
+    Address, BlockTrace, DecodeError, EpochConfig, Hash, Message, QueueKey, ShardId, ShardSet,
 };
 use tokio::task::spawn_blocking;
 
@@ -26,8 +26,17 @@ pub(crate) struct InboundSegment {
     slices: Arc<Segment>,
     /// The same slices for the planner of their version, if that is old.
     old_slices: Vec<OldInboundSlice>,
-    /// The non-empty references of the payments that emitted its credits, by payment id.
-    references: HashMap<Hash, Box<[u8]>>,
+    /// The payments that emitted its credits, by id.
+    payments: HashMap<Hash, SourcePayment>,
+}
+
+/// A payment in a source block.
+pub(crate) struct SourcePayment {
+    pub shard: ShardId,
+    pub height: u64,
+    pub input_index: u32,
+    pub sender: Address,
+    pub reference: Box<[u8]>,
 }
 
 /// The segment that `loaded` appends to the queue of each of `shards`, in shard order.
@@ -66,20 +75,22 @@ pub(crate) fn split_segments(
                 slices: slices.collect(),
             }),
             old_slices: old_slices.collect(),
-            references: HashMap::new(),
+            payments: HashMap::new(),
         }
     }));
-    let payments = loaded
-        .blocks
-        .iter()
-        .flatten()
-        .flat_map(LoadedBlock::payments);
-    for payment in payments.filter(|payment| !payment.reference().is_empty()) {
-        for recipient in payment.recipients() {
-            if let Some(index) = shards.find_index(recipient.address.shard(shard_count)) {
-                segments[index]
-                    .references
-                    .insert(*payment.id(), payment.reference().into());
+    for (header, block) in loaded.master.headers.iter().zip(&loaded.blocks) {
+        for (input_index, payment) in (0..).zip(block.iter().flat_map(LoadedBlock::payments)) {
+            for recipient in payment.recipients() {
+                if let Some(index) = shards.find_index(recipient.address.shard(shard_count)) {
+                    let entry = segments[index].payments.entry(*payment.id());
+                    entry.or_insert_with(|| SourcePayment {
+                        shard: header.shard,
+                        height: header.height,
+                        input_index,
+                        sender: payment.sender(),
+                        reference: payment.reference().into(),
+                    });
+                }
             }
         }
     }
@@ -128,7 +139,11 @@ impl Inbound {
         const MIN_SEGMENT_BYTES: usize = 16 << 10;
         let segments = self.segments.values().flatten();
         segments
-            .map(|segment| segment.slices.count_bytes().max(MIN_SEGMENT_BYTES))
+            .map(|segment| {
+                let payment_bytes =
+                    segment.payments.capacity() * size_of::<(Hash, SourcePayment)>();
+                (segment.slices.count_bytes() + payment_bytes).max(MIN_SEGMENT_BYTES)
+            })
             .sum()
     }
 
@@ -159,12 +174,14 @@ impl Inbound {
             .then(|| slice.get_message(index))
     }
 
-    /// The reference of the payment `id`, which emitted the credit at `key`.
+    /// The payment `id`, which emitted the credit at `key`.
+    pub fn get_payment(&self, key: QueueKey, id: &Hash) -> Option<&SourcePayment> {
+        self.get_segment(key.master_height)?.payments.get(id)
+    }
+
+    /// The reference of that payment.
     pub fn get_reference(&self, key: QueueKey, id: &Hash) -> &[u8] {
-        let segment = self.get_segment(key.master_height);
-        segment
-            .and_then(|segment| segment.references.get(id))
-            .map_or(&[], |reference| reference)
+        (self.get_payment(key, id)).map_or(&[], |payment| &payment.reference)
     }
 
     /// Loads the segment at `master_height`, and returns false if it was cached.

@@ -24,7 +24,7 @@ use crate::{
     database::{Database, report_rebuild},
     dropped::{count_dropped_files, save_dropped_payments, save_replaced_payments},
     error::Result,
-    follower::{Exit, follow_chain},
+    follower::{Exit, PartitionPolicy, follow_chain},
     fork::ForkGuard,
     gaps::{count_incomplete_heights, wait_for_restored_block},
     legacy,
@@ -42,6 +42,9 @@ const ARCHIVE_CHECK_INTERVAL: Duration = Duration::from_secs(5);
 
 const METRICS_INTERVAL: Duration = Duration::from_millis(250);
 
+/// The default of [`IndexerConfig::partition_duration`].
+pub const DEFAULT_PARTITION_DURATION: Duration = Duration::from_secs(24 * 3600);
+
 /// What an indexer keeps, and where.
 pub struct IndexerConfig {
     /// The clock against which lag is measured. It ignores steps of the wall clock.
@@ -52,6 +55,8 @@ pub struct IndexerConfig {
     pub shards: ShardSet,
     /// The chain time for which blocks are kept. `None` keeps all.
     pub retention: Option<Duration>,
+    /// The chain time that one partition covers, at most.
+    pub partition_duration: Duration,
     /// Reads a shard's opening state, for balances. Without one, they wait for the archive.
     pub load_opening_state: OpeningStateLoader,
 }
@@ -180,6 +185,10 @@ impl Indexer {
             () = &mut shutdown => return Ok(()),
             result = legacy::migrate_history(&config.data_directory, history.reader()) => result?,
         }
+        let mut policy = PartitionPolicy {
+            max_duration_ms: (config.partition_duration.as_millis().try_into()).unwrap_or(u64::MAX),
+            min_skipped_height: 0,
+        };
         // The last checkpoint can find damage, after `shutdown` has completed.
         while !shutdown.is_terminated() {
             let database = self.get_database();
@@ -187,7 +196,15 @@ impl Indexer {
             let index_blocks = async {
                 write_opening_anchors(&database, history, &config.load_opening_state).await?;
                 let request_path = config.data_directory.join(CHECKPOINT_REQUEST_FILE);
-                follow_chain(&database, history, forks, &request_path, &mut shutdown).await
+                follow_chain(
+                    &database,
+                    history,
+                    forks,
+                    &request_path,
+                    policy,
+                    &mut shutdown,
+                )
+                .await
             };
             let exit = tokio::select! {
                 exit = index_blocks => exit,
@@ -236,6 +253,8 @@ impl Indexer {
                 () = &mut shutdown => return Ok(()),
                 never = history.follow_members() => match never {},
             }
+            // Skipping the same partition again could fail in the same way.
+            policy.min_skipped_height = policy.min_skipped_height.max(max_height + 1);
             self.start_rebuild(max_height, reason).await?;
         }
         Ok(())

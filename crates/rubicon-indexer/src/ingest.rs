@@ -1,6 +1,5 @@
 //! Turns one block's trace into rows.
 
-use borsh::BorshSerialize;
 use rubicon_api::{executed_entry::get_charge, proto::EntryKind};
 use rubicon_ledger::{Action, ActionKind, Counter, ExecutedMessage, Outcome, Transfer};
 use rubicon_types::{
@@ -12,17 +11,17 @@ use crate::{
     IndexerError,
     database::Row,
     error::Result,
-    inbound::Inbound,
+    inbound::{Inbound, SourcePayment},
     keys::{
-        AccountIndex, BlockPart, Location, MAX_ORDINAL, encode_block_prefix, encode_content_key,
-        encode_index_key, encode_payment_key,
+        AccountIndex, BlockPart, Location, LocationCodec, MAX_ORDINAL, encode_block_prefix,
+        encode_content_key, encode_payment_key,
     },
-    legacy,
+    legacy, pages,
     reader::Reader,
     references::{UNKNOWN_REFERENCE, create_reference_row},
     rows::{
-        BlockEntry, BlockRow, Emission, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage,
-        StoredPayment, StoredTransfer, compute_page_roots,
+        BlockEntry, BlockRow, Emission, MessageBody, Origin, PAGE_LENGTH, PaymentDetails, SlotRow,
+        StoredMessage, StoredPayment, StoredTransfer, compute_page_roots,
     },
     source::LoadedBlock,
 };
@@ -47,7 +46,11 @@ impl Reader<'_> {
                 "it has {message_count} messages; the limit is {MAX_ORDINAL}"
             )));
         }
+        let head = self.database.get_head();
         let mut writer = BlockWriter {
+            codec: head.get_location_codec(header.shard)?,
+            partition_start_height: head.get_start_height(),
+            value_buffer: Vec::new(),
             reader: self,
             traced,
             index_rows: Vec::with_capacity(2 * message_count as usize),
@@ -56,6 +59,7 @@ impl Reader<'_> {
             account: Address::default(),
             slot: SlotRow::default(),
             has_entries: false,
+            has_debit: false,
         };
         for event in traced.trace.events() {
             match event.map_err(IndexerError::new_invalid_block)? {
@@ -81,6 +85,9 @@ impl Reader<'_> {
 struct BlockWriter<'a, 'b> {
     reader: &'a mut Reader<'b>,
     traced: &'a TracedBlock,
+    codec: LocationCodec,
+    partition_start_height: u64,
+    value_buffer: Vec<u8>,
     index_rows: Vec<Row>,
     /// In execution order.
     messages: Vec<StoredMessage>,
@@ -90,6 +97,8 @@ struct BlockWriter<'a, 'b> {
     account: Address,
     slot: SlotRow,
     has_entries: bool,
+    /// Whether it has used a sequence number of [`Counter::Payments`].
+    has_debit: bool,
 }
 
 impl BlockWriter<'_, '_> {
@@ -102,22 +111,26 @@ impl BlockWriter<'_, '_> {
         &mut self,
         index: AccountIndex<'_>,
         location: Location,
-        value: impl BorshSerialize,
+        slot: Option<SlotRow>,
     ) {
         let prefix = self.reader.encode_prefix(index, &self.account);
-        self.index_rows
-            .push((encode_index_key(&prefix, location), encode_short(&value)));
+        self.value_buffer.clear();
+        if let Some(slot) = slot {
+            slot.append_to(&mut self.value_buffer);
+        }
+        let key = self.codec.encode_key(&prefix, location);
+        self.index_rows.push((key, self.value_buffer[..].into()));
     }
 
     fn finish_slot(&mut self) {
         let slot = std::mem::take(&mut self.slot);
         if std::mem::take(&mut self.has_entries) {
-            let index = match slot.next_sequence {
-                0 => AccountIndex::CreditSlots,
-                _ => AccountIndex::Counter(Counter::Payments),
+            let index = match std::mem::take(&mut self.has_debit) {
+                false => AccountIndex::CreditSlots,
+                true => AccountIndex::Counter(Counter::Payments),
             };
             let start = Location(self.get_location().0 - u64::from(slot.message_count));
-            self.add_account_row(index, start, slot);
+            self.add_account_row(index, start, Some(slot));
         }
     }
 
@@ -159,7 +172,11 @@ impl BlockWriter<'_, '_> {
         let change = message.compute_balance_change() as u64;
         self.slot.change = self.slot.change.wrapping_add(change);
         if !reference.is_empty() {
-            self.add_account_row(AccountIndex::Reference(reference), self.get_location(), ());
+            self.add_account_row(
+                AccountIndex::Reference(reference),
+                self.get_location(),
+                None,
+            );
         }
     }
 
@@ -176,26 +193,32 @@ impl BlockWriter<'_, '_> {
                 fee: charge.fee,
             };
             self.add_entry(executed, payment.reference());
-            let next_sequence = payment.sequence() + 1;
             let counter = payment.counter();
             if counter != Counter::Payments {
                 let row = SlotRow {
                     message_count: 1,
                     change: 0,
-                    next_sequence,
                 };
-                self.add_account_row(AccountIndex::Counter(counter), self.get_location(), row);
+                self.add_account_row(
+                    AccountIndex::Counter(counter),
+                    self.get_location(),
+                    Some(row),
+                );
             } else {
-                self.slot.next_sequence = next_sequence;
+                self.has_debit = true;
             }
             if (payment.action_kind(), outcome) == (ActionKind::Refund, Outcome::Executed)
                 && let Action::Refund { payment_id, .. } = payment.action()
             {
-                self.add_account_row(AccountIndex::Refunds(&payment_id), self.get_location(), ());
+                self.add_account_row(
+                    AccountIndex::Refunds(&payment_id),
+                    self.get_location(),
+                    None,
+                );
             }
-            let value = encode_short(&(header.shard, self.get_location()));
-            self.index_rows
-                .push((encode_payment_key(payment.id()).into(), value));
+            let key = encode_payment_key(&self.reader.tip.salt, payment.id());
+            let value = (self.codec).encode_key(&[header.shard.0], self.get_location());
+            self.index_rows.push((key.into(), value));
         }
         let bytes = payment.as_bytes()[..].into();
         self.payments[input_index] = Some(StoredPayment {
@@ -223,20 +246,36 @@ impl BlockWriter<'_, '_> {
         };
         let kind = EntryKind::from(&transfer);
         let id = &transfer.payment_id;
+        let source =
+            (self.traced.inbound.get_payment(key, id)).filter(|_| kind == EntryKind::Credit);
         let reference = match kind {
-            EntryKind::Credit => Some(self.traced.inbound.get_reference(key, id).to_vec()),
+            EntryKind::Credit => {
+                Some(source.map_or(Vec::new(), |source| source.reference.to_vec()))
+            }
             _ => self.reader.find_reference(id)?,
         };
         match &reference {
             None => {
                 let index = AccountIndex::Reference(UNKNOWN_REFERENCE);
-                self.add_account_row(index, self.get_location(), ());
+                self.add_account_row(index, self.get_location(), None);
             }
             Some(reference) if emitted.is_some() && self.reader.may_lack_debits() => {
                 self.index_rows.push(create_reference_row(id, reference));
             }
             Some(_) => {}
         }
+        let reference = reference.unwrap_or_default();
+        let origin = match source.filter(|source| self.can_link(key, source, &transfer)) {
+            Some(source) => Origin::Linked {
+                height: source.height,
+                input_index: source.input_index,
+            },
+            None => Origin::Inline(PaymentDetails {
+                reference: reference.clone(),
+                payment_id: transfer.payment_id,
+                sender: transfer.sender,
+            }),
+        };
         let stored = StoredTransfer {
             emission: Emission {
                 master_height: key.master_height,
@@ -248,13 +287,20 @@ impl BlockWriter<'_, '_> {
             kind: kind as u8,
             amount: transfer.amount,
             emitted,
-            reference: reference.unwrap_or_default(),
-            payment_id: transfer.payment_id,
-            sender: transfer.sender,
+            origin,
         };
         let shard = self.traced.trace.header.shard;
-        self.add_entry(stored.to_message(shard, self.account), &stored.reference);
+        self.add_entry(stored.to_message(shard, self.account), &reference);
         Ok(stored)
+    }
+
+    /// Whether the head stores `source`, which emitted `transfer` at `key`. A link to another partition
+    /// would break when that is deleted.
+    fn can_link(&self, key: QueueKey, source: &SourcePayment, transfer: &Transfer) -> bool {
+        (source.shard, source.sender) == (key.source_shard, transfer.sender)
+            && key.master_height > self.partition_start_height
+            && (self.reader.tip.shards.get(&source.shard))
+                .is_some_and(|tip| tip.stored_run.contains(&source.height))
     }
 
     fn write_rows(mut self) -> Result<()> {
@@ -271,8 +317,18 @@ impl BlockWriter<'_, '_> {
             |part, value: Vec<u8>| (encode_content_key(id, part, 0).into(), value.into());
         let payments = Vec::from_iter(self.payments.into_iter().flatten());
         let mut content = vec![create_row(BlockPart::Header, encode(row))];
-        content.extend(encode_pages(id, BlockPart::Messages, &self.messages));
-        content.extend(encode_pages(id, BlockPart::Payments, &payments));
+        content.extend(encode_pages(
+            id,
+            BlockPart::Messages,
+            &self.messages,
+            pages::encode_messages,
+        ));
+        content.extend(encode_pages(
+            id,
+            BlockPart::Payments,
+            &payments,
+            pages::encode_payments,
+        ));
         if header.external_count > PAGE_LENGTH {
             let rows = payments.iter().zip(block.payments());
             let mut leaves = Vec::from_iter(rows.map(|(row, payment)| row.to_leaf(payment)));
@@ -291,11 +347,11 @@ impl BlockWriter<'_, '_> {
             master_height,
             chain_time_ms: header.chain_time_ms,
         };
-        let key = encode_index_key(
+        let key = self.codec.encode_key(
             &encode_block_prefix(header.shard),
             Location::new(header.height, 0),
         );
-        self.index_rows.push((key, encode_short(&entry)));
+        self.index_rows.push((key, encode(&entry).into()));
         let database = self.reader.database;
         database.insert_content_rows(content);
         database.insert_index_rows(self.index_rows);
@@ -303,25 +359,17 @@ impl BlockWriter<'_, '_> {
     }
 }
 
-fn encode_pages<T: BorshSerialize>(
+fn encode_pages<T>(
     block: SourceBlock,
     part: BlockPart,
     items: &[T],
+    encode_page: fn(&[T]) -> Vec<u8>,
 ) -> impl Iterator<Item = Row> {
     let pages = (0..).zip(items.chunks(PAGE_LENGTH as usize));
     pages.map(move |(page_index, page)| {
         (
             encode_content_key(block, part, page_index).into(),
-            encode(&page).into(),
+            encode_page(page).into(),
         )
     })
-}
-
-/// Encodes an index value without allocating.
-fn encode_short(value: &impl BorshSerialize) -> lsm_tree::Slice {
-    let mut buffer = std::io::Cursor::new([0; 20]);
-    value
-        .serialize(&mut buffer)
-        .expect("an index value has at most 20 bytes");
-    buffer.get_ref()[..buffer.position() as usize].into()
 }

@@ -10,8 +10,9 @@
 //! | `indexer`, `clock` | Open, run and rebuild the database; correct the clock |
 //! | `follower`, `prefetch`, `source`, `inbound`, `ingest`, `references` | Turn final blocks into rows |
 //! | `fork`, `retention`, `balances` | Halt on a fork, expire old blocks, derive balances |
+//! | `repair`, `skip` | Build damaged or skipped partitions in parallel |
 //! | `gaps`, `dropped` | Track missing history, save the payments that a recovery undoes |
-//! | `database`, `checkpoints`, `keys`, `rows`, `tip` | Store rows |
+//! | `database`, `checkpoints`, `keys`, `rows`, `pages`, `tip` | Store rows |
 //! | `reader`, `evidence`, `statement`, `cursor`, `trace`, `export` | Answer queries |
 //! | `scan`, `message_rows` | List executed messages from the archive alone |
 //! | `offline`, `master_blocks` | Show a recovery what the index holds |
@@ -38,6 +39,7 @@ mod legacy;
 mod master_blocks;
 mod message_rows;
 mod offline;
+mod pages;
 mod prefetch;
 mod reader;
 mod references;
@@ -46,13 +48,14 @@ mod retention;
 mod rows;
 mod scan;
 mod service;
+mod skip;
 mod source;
 mod statement;
 mod tip;
 mod trace;
 
 pub use error::IndexerError;
-pub use indexer::{Indexer, IndexerConfig};
+pub use indexer::{DEFAULT_PARTITION_DURATION, Indexer, IndexerConfig};
 pub use master_blocks::IndexedMasterBlock;
 pub use message_rows::{BlockMessages, MessageRow};
 pub use offline::IndexSnapshot;

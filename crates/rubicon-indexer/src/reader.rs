@@ -2,12 +2,12 @@
 
 use std::{ops::Range, rc::Rc, sync::Arc};
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use itertools::Itertools;
+use rubicon_api::entry_id::BlockIdentity;
 use rubicon_ledger::{Counter, SignedPayment};
 use rubicon_master::FinalityProof;
-use rubicon_types::{Address, Hash, ShardId, SourceBlock};
+use rubicon_types::{Address, DecodeError, Hash, ShardId, SourceBlock};
 
 use crate::{
     IndexerError,
@@ -15,10 +15,13 @@ use crate::{
     error::Result,
     keys::{
         AccountIndex, BlockPart, Location, encode_account_prefix, encode_block_prefix,
-        encode_content_key, encode_index_key, encode_master_key, encode_payment_key,
-        get_prefix_shard,
+        encode_content_key, encode_master_key, get_prefix_shard,
     },
-    rows::{BlockEntry, BlockRow, MessageBody, PAGE_LENGTH, SlotRow, StoredMessage, StoredPayment},
+    legacy, pages,
+    rows::{
+        BlockEntry, BlockRow, MessageBody, Origin, PAGE_LENGTH, PaymentDetails, RowFormat,
+        RowValue, SlotRow, StoredMessage, StoredPayment, StoredTransfer,
+    },
     tip::Tip,
 };
 
@@ -69,6 +72,8 @@ pub(crate) struct Reader<'a> {
     pub partitions: Arc<[Partition]>,
     /// The slots that this request has added up for balances.
     pub summed_slot_count: usize,
+    /// The last block for which a cursor or an entry id was created.
+    pub last_identity: Option<(SourceBlock, BlockIdentity)>,
     last_block: Option<StoredBlock>,
     last_messages: CachedPage<StoredMessage>,
     last_payments: CachedPage<StoredPayment<'static>>,
@@ -81,6 +86,7 @@ impl<'a> Reader<'a> {
             tip,
             partitions,
             summed_slot_count: 0,
+            last_identity: None,
             last_block: None,
             last_messages: None,
             last_payments: None,
@@ -127,7 +133,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The index rows with `prefix` at `locations`.
-    pub fn list_rows<T: BorshDeserialize + 'static>(
+    pub fn list_rows<T: RowValue>(
         &self,
         prefix: &[u8],
         locations: Range<Location>,
@@ -140,7 +146,7 @@ impl<'a> Reader<'a> {
     }
 
     /// The first row with `prefix` at `locations` that satisfies `is_reached`, as every later one must.
-    pub fn search_rows<T: BorshDeserialize + 'static>(
+    pub fn search_rows<T: RowValue>(
         &self,
         prefix: &[u8],
         mut locations: Range<Location>,
@@ -251,13 +257,15 @@ impl<'a> Reader<'a> {
             return Ok(block);
         }
         let location = Location::new(height, 0);
-        let key = encode_index_key(&encode_block_prefix(shard), location);
         let index =
             self.partitions[1..].partition_point(|next| next.get_first_location(shard) <= location);
+        let partition = &self.partitions[index];
+        let key = (partition.get_location_codec(shard)?)
+            .encode_key(&encode_block_prefix(shard), location);
         let BlockEntry {
             master_height,
             chain_time_ms,
-        } = self.partitions[index].require_row(|trees| &trees.index, &key)?;
+        } = partition.require_row(|trees| &trees.index, &key, BlockEntry::decode)?;
         let id = SourceBlock {
             master_height,
             shard,
@@ -267,9 +275,9 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a `part` of `block` that has one row.
-    pub fn read_part<T: BorshDeserialize>(&self, block: SourceBlock, part: BlockPart) -> Result<T> {
+    pub fn read_part<T: RowValue>(&self, block: SourceBlock, part: BlockPart) -> Result<T> {
         let key = encode_content_key(block, part, 0);
-        read_content(&self.partitions, block.master_height, &key)
+        read_content(&self.partitions, block.master_height, &key, T::decode)
     }
 
     /// The proof of the master block at `master_height`, which must list a stored block.
@@ -278,6 +286,7 @@ impl<'a> Reader<'a> {
             &self.partitions,
             master_height,
             &encode_master_key(master_height),
+            FinalityProof::decode,
         )
     }
 
@@ -296,6 +305,10 @@ impl<'a> Reader<'a> {
             block.id,
             BlockPart::Messages,
             ordinal,
+            |page, format| match format {
+                RowFormat::Old => legacy::rows::decode_messages(page),
+                RowFormat::Compact => pages::decode_messages(page),
+            },
         )?;
         Ok((block, page[(ordinal % PAGE_LENGTH) as usize].clone()))
     }
@@ -312,7 +325,38 @@ impl<'a> Reader<'a> {
             block,
             BlockPart::Payments,
             input_index,
+            |page, format| match format {
+                RowFormat::Old => legacy::rows::decode_payments(page),
+                RowFormat::Compact => pages::decode_payments(page, |_| true),
+            },
         )
+    }
+
+    /// The reference, payment id and sender of `transfer`.
+    pub fn read_payment_details(&self, transfer: &StoredTransfer) -> Result<PaymentDetails> {
+        let (height, input_index) = match transfer.origin {
+            Origin::Inline(ref details) => return Ok(details.clone()),
+            Origin::Linked {
+                height,
+                input_index,
+            } => (height, input_index),
+        };
+        let source = SourceBlock {
+            master_height: transfer.emission.master_height,
+            shard: transfer.emission.shard,
+            height,
+        };
+        let key = encode_content_key(source, BlockPart::Payments, input_index / PAGE_LENGTH);
+        let row = read_content(&self.partitions, source.master_height, &key, |page, _| {
+            (pages::decode_payments(page, |index| index == input_index % PAGE_LENGTH)?.pop())
+                .ok_or_else(|| DecodeError(format!("{source:?} has no payment {input_index}")))
+        })?;
+        let payment = self.decode_payment(&row)?;
+        Ok(PaymentDetails {
+            reference: payment.reference().to_vec(),
+            payment_id: *payment.id(),
+            sender: payment.sender(),
+        })
     }
 
     pub fn decode_payment(&self, row: &StoredPayment<'_>) -> Result<SignedPayment> {
@@ -357,8 +401,7 @@ impl<'a> Reader<'a> {
     }
 
     pub fn find_debit_in(&mut self, partition: &Partition, id: &Hash) -> Result<Option<Execution>> {
-        let key = encode_payment_key(id);
-        let Some((shard, location)) = partition.get_row(|trees| &trees.index, &key)? else {
+        let Some((shard, location)) = partition.find_payment(&self.tip.salt, id)? else {
             return Ok(None);
         };
         if !self
@@ -393,22 +436,24 @@ impl<'a> Reader<'a> {
 }
 
 /// Reads a content row of the master block at `master_height`.
-fn read_content<T: BorshDeserialize>(
+fn read_content<T>(
     partitions: &[Partition],
     master_height: u64,
     key: &[u8],
+    decode: impl FnOnce(&[u8], RowFormat) -> Result<T, DecodeError>,
 ) -> Result<T> {
     let index = partitions[1..].partition_point(|next| next.get_start_height() < master_height);
-    partitions[index].require_row(|trees| &trees.content, key)
+    partitions[index].require_row(|trees| &trees.content, key, decode)
 }
 
 /// The page that holds item `item_index` of `part`.
-fn read_page<T: BorshDeserialize>(
+fn read_page<T>(
     partitions: &[Partition],
     cache: &mut CachedPage<T>,
     block: SourceBlock,
     part: BlockPart,
     item_index: u32,
+    decode: fn(&[u8], RowFormat) -> Result<Vec<T>, DecodeError>,
 ) -> Result<Rc<[T]>> {
     let page_index = item_index / PAGE_LENGTH;
     if let Some((_, page)) = cache.as_ref().filter(|(id, _)| *id == (block, page_index)) {
@@ -418,6 +463,7 @@ fn read_page<T: BorshDeserialize>(
         partitions,
         block.master_height,
         &encode_content_key(block, part, page_index),
+        decode,
     )?;
     Ok(cache.insert(((block, page_index), page.into())).1.clone())
 }

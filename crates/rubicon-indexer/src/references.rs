@@ -86,7 +86,7 @@ impl Reader<'_> {
         for partition in partitions.iter().rev() {
             let found = match self.find_debit_in(partition, id) {
                 Ok(Some(debit)) => Ok(Some(debit.payment.reference().to_vec())),
-                Ok(None) => (partition.get_row(|trees| &trees.index, &key))
+                Ok(None) => (partition.get_index_row(&key))
                     .map(|row| row.map(|row: ReferenceRow<'_>| row.reference.into())),
                 Err(error) => Err(error),
             };

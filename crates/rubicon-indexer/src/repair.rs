@@ -19,7 +19,7 @@ use crate::{
 /// One rebuild keeps about this many cores busy.
 const CORES_PER_REBUILD: usize = 4;
 
-/// Rebuilds each incomplete partition, newest first and several at a time.
+/// Builds the incomplete partitions, several at a time. The oldest are first, because a gap in one discards all later ones.
 ///
 /// # Errors
 ///
@@ -34,7 +34,9 @@ pub(crate) async fn repair_partitions(
     let (mut rebuilds, mut running) = (FuturesUnordered::new(), BTreeSet::new());
     loop {
         let partitions = changes.borrow_and_update().clone();
-        let incomplete = (partitions.windows(2).rev()).filter(|pair| pair[0].get_trees().is_err());
+        let incomplete = partitions
+            .windows(2)
+            .filter(|pair| pair[0].get_trees().is_err());
         metrics::gauge!("rubicon_indexer_rebuilding_partitions")
             .set(incomplete.clone().count() as f64);
         for pair in incomplete {
@@ -71,7 +73,7 @@ async fn rebuild_partition(
     let Some(rebuild) = spawn_blocking(move || source.open_rebuild(start_height)).await?? else {
         return Ok(());
     };
-    let rebuild = Arc::new(rebuild);
+    let (rebuild, history) = (Arc::new(rebuild), &history.clone_for_old_blocks());
     // The head may return to its start, so what has expired only since then must stay.
     let retained = database.get_head().start.tip.clone();
     let (tip, end_height) = (rebuild.get_tip(), end.get_master_height());
@@ -83,15 +85,19 @@ async fn rebuild_partition(
     loop {
         let next = prefetcher.wait_for_block().await?;
         let is_last = next.loaded.master.summary.height >= end_height;
+        let has_conflict = rebuild
+            .get_tip()
+            .conflicts_with(&next.loaded.master.summary);
         index_master_block(&rebuild, history, &mut inbounds, next).await?;
         let tip = rebuild.get_tip();
         // The tip, and rows of later partitions, count on every block that this one had.
-        if tip.has_gap_outside(&retained, first_height)
+        if has_conflict
+            || tip.has_gap_outside(&retained, first_height)
             || (is_last && tip.get_summary() != end.get_summary())
         {
             return Err(IndexerError::InvalidPartitions {
                 start_height,
-                reason: "the archive lacks a block of a damaged partition".to_owned(),
+                reason: "the archive lacks a block of an incomplete partition".to_owned(),
             });
         }
         if is_last {

@@ -6,7 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_ledger::{ExecutedMessage, Outcome, Recipient, SignedPayment};
 use rubicon_master::HeaderProof;
 use rubicon_types::{
-    Address, Charge, Genesis, Hash, Header, OutcomeLeaf, ProcessingPosition, ShardId, merkle,
+    Address, ByteReader, Charge, DecodeError, Genesis, Hash, Header, OutcomeLeaf,
+    ProcessingPosition, ShardId, merkle, varint,
 };
 
 use crate::{IndexerError, error::Result};
@@ -16,6 +17,25 @@ pub(crate) const PAGE_LENGTH: u32 = 32;
 
 pub(crate) fn decode_row<T: BorshDeserialize>(bytes: &[u8]) -> Result<T> {
     rubicon_types::decode(bytes).map_err(|error| IndexerError::Damaged(error.0))
+}
+
+/// The encoding of one partition's rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum RowFormat {
+    /// That of releases 0.4.0 to 0.6.0, which is only read.
+    Old,
+    Compact,
+}
+
+/// The value of a row that is not a page.
+pub(crate) trait RowValue: Sized + 'static {
+    fn decode(bytes: &[u8], format: RowFormat) -> Result<Self, DecodeError>;
+}
+
+impl<T: BorshDeserialize + 'static> RowValue for T {
+    fn decode(bytes: &[u8], _: RowFormat) -> Result<Self, DecodeError> {
+        rubicon_types::decode(bytes)
+    }
 }
 
 /// Finds a stored block by height or time.
@@ -68,23 +88,43 @@ pub(crate) struct BlockRow {
 }
 
 /// Consecutive messages of one account in one block: internal messages, then payments.
-#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct SlotRow {
     pub message_count: u32,
     /// The change of the balance, modulo 2^64.
     pub change: u64,
-    /// The last sequence number that the slot used, plus one; 0 if it used none.
-    pub next_sequence: u64,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+impl SlotRow {
+    pub fn append_to(&self, output: &mut Vec<u8>) {
+        varint::write(output, self.message_count.into());
+        varint::write_delta(output, 0, self.change);
+    }
+}
+
+impl RowValue for SlotRow {
+    fn decode(bytes: &[u8], format: RowFormat) -> Result<Self, DecodeError> {
+        let reader = &mut ByteReader::new(bytes);
+        // An old row also has the account's next sequence number.
+        let (message_count, change) = match format {
+            RowFormat::Old => reader.read_borsh()?,
+            RowFormat::Compact => (varint::read(reader)? as u32, varint::read_delta(reader, 0)?),
+        };
+        Ok(Self {
+            message_count,
+            change,
+        })
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredMessage {
     /// The change of the balance by the earlier messages of the slot, modulo 2^64.
     pub prior_change: u64,
     pub body: MessageBody,
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum MessageBody {
     Payment {
         input_index: u32,
@@ -95,7 +135,7 @@ pub(crate) enum MessageBody {
 }
 
 /// Names an internal message. An account executes its messages in this order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshDeserialize)]
 pub(crate) struct Emission {
     pub master_height: u64,
     pub shard: ShardId,
@@ -103,7 +143,7 @@ pub(crate) struct Emission {
 }
 
 /// An executed credit, forward or bounce.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredTransfer {
     pub emission: Emission,
     pub lt: u64,
@@ -113,8 +153,25 @@ pub(crate) struct StoredTransfer {
     pub amount: u64,
     /// The destination and amount of the forward or bounce that it caused.
     pub emitted: Option<(Address, u64)>,
+    pub origin: Origin,
+}
+
+/// Where the [`PaymentDetails`] of a transfer are.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum Origin {
+    Inline(PaymentDetails),
+    /// They are those of a payment in the emitting block, which is in the same partition.
+    Linked {
+        height: u64,
+        input_index: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PaymentDetails {
     pub reference: Vec<u8>,
     pub payment_id: Hash,
+    /// The account that emitted the transfer.
     pub sender: Address,
 }
 
@@ -130,7 +187,7 @@ impl StoredTransfer {
     }
 }
 
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StoredPayment<'a> {
     pub lt: u64,
     pub outcome: Outcome,

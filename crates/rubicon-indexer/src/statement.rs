@@ -237,17 +237,18 @@ impl Reader<'_> {
         let entry = match message.body {
             MessageBody::Transfer(transfer) => {
                 let change = (transfer.to_message(shard, *account)).compute_balance_change();
+                let details = self.read_payment_details(&transfer)?;
                 let mut entry = LedgerEntry::from(ExecutedTransfer {
                     kind: transfer.kind.into(),
-                    payment_id: transfer.payment_id,
-                    sender: transfer.sender,
+                    payment_id: details.payment_id,
+                    sender: details.sender,
                     amount: transfer.amount,
                     emitted_amount: transfer.emitted.map_or(0, |(_, amount)| amount),
                     outcome: transfer.outcome,
                     lt: transfer.lt,
                     is_on_fee_pool: *account == get_fee_pool(shard),
                 });
-                entry.reference = transfer.reference.into();
+                entry.reference = details.reference.into();
                 Some((entry, change))
             }
             MessageBody::Payment { .. } | MessageBody::Unverified => (self

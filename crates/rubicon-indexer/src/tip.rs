@@ -117,6 +117,24 @@ impl Tip {
         self.get_summary().map_or(0, |summary| summary.time_ms)
     }
 
+    /// Sets the tips of `shards`, but keeps their anchors, which may have changed meanwhile.
+    pub fn replace_shards(&mut self, shards: impl IntoIterator<Item = (ShardId, ShardTip)>) {
+        for (shard, new) in shards {
+            self.shards.entry(shard).and_modify(|old| {
+                *old = ShardTip {
+                    anchor: old.anchor,
+                    ..new
+                }
+            });
+        }
+    }
+
+    /// Whether `next` is at the next master height, but is not a child of the newest master block.
+    pub fn conflicts_with(&self, next: &BlockSummary) -> bool {
+        (self.get_summary())
+            .is_some_and(|last| next.height == last.height + 1 && next.parent_hash != last.hash())
+    }
+
     /// Whether every block up to the newest of `earlier` is outside the retention window.
     pub fn has_expired_blocks_up_to(&self, earlier: &Self) -> bool {
         self.first_master_height > earlier.get_master_height()

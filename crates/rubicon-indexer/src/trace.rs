@@ -16,7 +16,7 @@ use crate::{
     evidence::StatusQuery,
     keys::{AccountIndex, Location},
     reader::{Order, Reader},
-    rows::{Emission, MessageBody, SlotRow},
+    rows::{Emission, MessageBody, RowValue, SlotRow},
 };
 
 /// The slots that are searched in order for one message, before a bisection skips its account's backlog.
@@ -128,7 +128,7 @@ impl Reader<'_> {
     }
 
     /// Adds the entry of each row of `index` from `min_master_height` on, whose values have the type `T`.
-    fn add_related_entries<T: borsh::BorshDeserialize + 'static>(
+    fn add_related_entries<T: RowValue>(
         &mut self,
         trace: &mut PaymentTrace,
         account: &Address,

@@ -119,6 +119,8 @@ pub struct NodeConfig {
     /// How long an indexer keeps the history, which bounds its disk. By default it keeps all of it, because
     /// it cannot answer for a deleted period. Set it if the index outgrows the disk (`journal/index-partitions.md`).
     pub retention_hours: Option<NonZeroU64>,
+    /// The chain time that one partition of an indexer's database covers. By default a day.
+    pub partition_duration_s: Option<NonZeroU64>,
     /// The log format.
     #[serde(default)]
     pub log_format: LogFormat,

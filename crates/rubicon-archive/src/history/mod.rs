@@ -71,8 +71,8 @@ struct HistorySources<A> {
     /// One for each way to a copy of the archive. A local one is the first.
     readers: Vec<ArchiveReader<A>>,
     /// The index of the selected one.
-    reader_index: AtomicUsize,
-    peers: Peers,
+    reader_index: Arc<AtomicUsize>,
+    peers: Arc<Peers>,
     /// Whether replicas may prune a block that this reader skips.
     is_archiver: bool,
     /// The timeout of a request for a shard block. It doubles after a failed round with a timeout,
@@ -147,11 +147,11 @@ impl<A: Application> History<A> {
             reader.set_start_filter(peers.start_filter.clone());
         }
         let history = Self(Arc::new(HistorySources {
-            peers,
+            peers: Arc::new(peers),
             runtime,
             topology,
             readers,
-            reader_index: AtomicUsize::new(0),
+            reader_index: Arc::default(),
             is_archiver,
             block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
@@ -166,6 +166,35 @@ impl<A: Application> History<A> {
             (history.0.runtime).spawn("archive_selection", history.clone().select_copies());
         }
         history
+    }
+
+    /// A history that asks the archive first, and has caches of its own. Readers at different heights would evict each other's objects.
+    pub fn clone_for_old_blocks(&self) -> Self {
+        let sources = &*self.0;
+        Self(Arc::new(HistorySources {
+            runtime: sources.runtime.clone(),
+            topology: sources.topology.clone(),
+            readers: sources
+                .readers
+                .iter()
+                .map(ArchiveReader::clone_without_cache)
+                .collect(),
+            reader_index: sources.reader_index.clone(),
+            peers: sources.peers.clone(),
+            is_archiver: sources.is_archiver,
+            block_timeout: Mutex::new(REQUEST_TIMEOUT),
+            master_blocks: Mutex::default(),
+            revision_state: Mutex::new(sources.revision_state.lock().clone()),
+            state_proof: Mutex::default(),
+            unheld_heights: Mutex::default(),
+            cache_epoch: AtomicU32::new(0),
+            is_master_archived: AtomicBool::new(true),
+            is_shard_archived: (sources
+                .is_shard_archived
+                .iter()
+                .map(|_| AtomicBool::new(true)))
+            .collect(),
+        }))
     }
 
     /// The reader of the selected copy of the archive alone. Its calls do not retry, and a damaged block counts as missing.

@@ -19,7 +19,7 @@ use super::{
 use crate::{
     IndexerError,
     error::Result,
-    keys::{ANCHORS_KEY, BALANCE_TAG, Location},
+    keys::{ACCOUNT_PREFIX_BYTES, ANCHORS_KEY, BALANCE_TAG, LocationCodec},
     rows::decode_row,
     tip::{Anchor, Tip},
 };
@@ -133,7 +133,9 @@ impl CompactionFilter for ExpiryFilter {
         let key = item.key();
         if let ([BALANCE_TAG, shard, ..], Some(tip)) = (&key[..], &self.0)
             && let Some(shard) = tip.shards.get(&ShardId(*shard))
-            && Location::from_key(key).is_some_and(|row| row.height() <= shard.expired_height)
+            && let Some(location) =
+                LocationCodec::Fixed.decode_location(&key[ACCOUNT_PREFIX_BYTES..])
+            && location.height() <= shard.expired_height
         {
             return Ok(Verdict::Destroy);
         }

@@ -17,9 +17,10 @@ use std::{
 };
 
 use lsm_tree::{
-    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SequenceNumberCounter,
+    AbstractTree, AnyTree, Cache, CompressionType, Config, DescriptorTable, SeqNo,
+    SequenceNumberCounter,
     compaction::Leveled,
-    config::{BlockSizePolicy, CompressionPolicy},
+    config::{BlockSizePolicy, CompressionPolicy, PinningPolicy},
 };
 
 use super::{LATEST, Row, verify_manifest};
@@ -180,6 +181,9 @@ impl Layout {
             .use_cache(self.cache.clone())
             .use_descriptor_table(Some(self.files.clone()))
             .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
+            // A whole table's filter has megabytes, which the cache would not keep.
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
             .data_block_size_policy(BlockSizePolicy::all(block_bytes));
         let rows = configure(config).open()?;
         let highest = rows.get_highest_persisted_seqno();
@@ -198,10 +202,18 @@ pub(crate) struct Tree {
 }
 
 impl Tree {
-    pub fn insert_rows(&self, mut rows: Vec<Row>) {
+    pub fn insert_rows(&self, rows: Vec<Row>) {
+        self.insert_versions(rows, self.sequence_numbers.next());
+    }
+
+    /// For rows that no later one replaces. A sequence number of 0 takes one byte, instead of up to four.
+    pub fn insert_immutable_rows(&self, rows: Vec<Row>) {
+        self.insert_versions(rows, 0);
+    }
+
+    fn insert_versions(&self, mut rows: Vec<Row>, sequence_number: SeqNo) {
         // Inserting in key order keeps the memtable's search path in the cache.
         rows.sort_unstable_by(|left, right| left.0[..].cmp(&right.0[..]));
-        let sequence_number = self.sequence_numbers.next();
         for (key, value) in rows {
             self.rows.insert(key, value, sequence_number);
         }

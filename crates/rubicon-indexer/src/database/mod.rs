@@ -12,7 +12,10 @@ mod stored_tip;
 
 use std::{
     ops::Range,
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use lsm_tree::{AbstractTree, SeqNo, Slice};
@@ -30,8 +33,9 @@ pub(crate) use self::{
 use crate::{
     IndexerError,
     error::Result,
-    keys::Location,
+    keys::{COMPACT_FORMAT_KEY, Location, LocationCodec},
     reader::{IndexRows, Order, Reader},
+    rows::RowFormat,
     tip::Tip,
 };
 
@@ -175,8 +179,9 @@ impl Database {
         tokio::task::spawn_blocking(move || database.read(job)).await?
     }
 
+    /// Each key must be new, or have the same value as before.
     pub fn insert_index_rows(&self, rows: Vec<Row>) {
-        self.get_head_trees().index.insert_rows(rows);
+        self.get_head_trees().index.insert_immutable_rows(rows);
     }
 
     pub fn insert_content_rows(&self, rows: Vec<Row>) {
@@ -202,11 +207,13 @@ impl Database {
         locations: Range<Location>,
         order: Order,
     ) -> IndexRows<u64> {
-        let (tree, start_height) = (
-            &self.get_balance_tree().rows,
-            self.get_head().get_start_height(),
-        );
-        partition::list_tree_rows(tree, start_height, prefix, locations, order)
+        let view = partition::TreeView {
+            rows: &self.get_balance_tree().rows,
+            start_height: self.get_head().get_start_height(),
+            format: RowFormat::Compact,
+            codec: LocationCodec::Fixed,
+        };
+        view.list_rows(prefix, locations, order)
     }
 
     /// The size of the rows that no checkpoint includes yet.
@@ -235,7 +242,11 @@ impl Database {
             lacks_references: self.lacks_references,
         };
         let trees = self.get_head_trees();
-        trees.index.insert_rows(stored.list_rows());
+        let mut rows = stored.list_rows();
+        if trees.format == RowFormat::Compact {
+            rows.push((COMPACT_FORMAT_KEY.into(), Slice::empty()));
+        }
+        trees.index.insert_rows(rows);
         for tree in trees.list_trees() {
             tree.rows.rotate_memtable();
         }
@@ -270,6 +281,37 @@ impl Database {
         });
         (expired.iter())
             .try_for_each(|partition| layout.delete_partition(partition.get_start_height()))
+    }
+
+    /// Ends the head, which must have no block, at the first of `boundaries`, and starts a new one after the last.
+    /// The partitions in between are incomplete.
+    pub fn skip_partitions(&self, boundaries: &[Arc<Tip>]) -> Result<()> {
+        let mut partitions = self.get_partitions().to_vec();
+        for tip in boundaries {
+            let start = StoredTip {
+                tip: tip.clone(),
+                epoch_starts: self.verifier.list_epoch_starts(),
+                lacks_references: self.lacks_references,
+            };
+            start.write_boundary(&self.layout.get_boundary_path(tip.get_master_height()))?;
+            partitions.last_mut().expect("the head never expires").state = PartitionState::Damaged;
+            partitions.push(Partition {
+                start: Arc::new(start),
+                state: PartitionState::Damaged,
+            });
+        }
+        let head = partitions.last_mut().expect("the head never expires");
+        let component = Component::Partition(head.get_start_height());
+        let directory = self.layout.replace_directory(component)?;
+        head.state = PartitionState::Complete(Trees::open(&self.layout, &directory)?);
+        let start = head.start.tip.clone();
+        self.partitions.send_replace(partitions.into());
+        self.has_recent_references.store(false, Ordering::Relaxed);
+        self.update_tip(|tip| {
+            tip.master_block = start.master_block.clone();
+            tip.replace_shards(start.shards.clone());
+        });
+        Ok(())
     }
 }
 

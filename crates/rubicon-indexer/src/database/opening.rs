@@ -9,7 +9,7 @@ use super::{
     layout::{Component, Layout},
     report_rebuild,
 };
-use crate::{IndexerError, error::Result, tip::Tip};
+use crate::{IndexerError, error::Result, rows::RowFormat, tip::Tip};
 
 /// A partition's trees, and the tip of their last checkpoint.
 type OpenedTrees = (Arc<Trees>, Option<StoredTip>);
@@ -99,7 +99,10 @@ impl Database {
                 Ok((trees, Some(stored))) if stored.tip.get_master_height() == end_height => {
                     PartitionState::Complete(trees)
                 }
-                Ok((trees, Some(stored))) if stored.tip.get_master_height() < end_height => {
+                Ok((trees, Some(stored)))
+                    if stored.tip.get_master_height() < end_height
+                        && trees.format == RowFormat::Compact =>
+                {
                     PartitionState::Interrupted(trees, stored.tip)
                 }
                 result => {

@@ -2,6 +2,7 @@
 
 mod database;
 mod migration;
+pub(crate) mod rows;
 
 use std::{collections::BTreeSet, sync::Arc};
 

@@ -19,7 +19,7 @@ use rubicon_client::{
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
-use rubicon_indexer::{Indexer, IndexerConfig};
+use rubicon_indexer::{DEFAULT_PARTITION_DURATION, Indexer, IndexerConfig};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_master::{FinalMasterBlock, StateProof};
 use rubicon_network::{Channel, Identity, Network};
@@ -294,6 +294,7 @@ impl Cluster {
             data_directory: data_directory.to_owned(),
             shards: ShardSet::all(self.genesis.shard_count()),
             retention: None,
+            partition_duration: DEFAULT_PARTITION_DURATION,
             load_opening_state: self.load_opening_state.clone(),
         }
     }

@@ -5,7 +5,8 @@ use std::{collections::BTreeSet, fs, path::Path};
 use rubicon_client::{
     Code,
     proto::{
-        GetStatementRequest, GetTraceRequest, PaymentStatus, StatementPage, rubicon_server::Rubicon,
+        GetStatementRequest, GetTraceRequest, PaymentLocator, PaymentStatus, StatementPage,
+        rubicon_server::Rubicon,
     },
 };
 use rubicon_indexer::Indexer;
@@ -302,4 +303,80 @@ async fn recovery_keeps_the_partitions_before_its_parent() {
     assert!(list_kept_partitions(directory.path()).contains(&0));
     let text = fs::read_to_string(directory.path().join("dropped/epoch-2.jsonl")).unwrap();
     assert_eq!(text.lines().count(), 2);
+}
+
+#[tokio::test]
+async fn empty_index_builds_the_archived_partitions_beside_the_head() {
+    let (chain, payments) = create_chain().await;
+    let (in_order, reference) = (create_index(&chain).await, payments[0].reference());
+    let expected = read_pages(&chain, in_order.path(), reference).await;
+    chain.cluster.archive_and_prune().await;
+    let directory = tempdir().unwrap();
+    assert_eq!(
+        read_pages(&chain, directory.path(), reference).await,
+        expected
+    );
+    // The head took the first attempt number, before the earlier partitions had directories.
+    assert!(directory.path().join("index/0/10.1").exists());
+    assert!(directory.path().join("index/0/5.boundary").exists());
+    assert_eq!(
+        read_pages(&chain, directory.path(), reference).await,
+        expected
+    );
+}
+
+#[tokio::test]
+async fn settlement_is_proved_across_partitions_that_were_built_in_parallel() {
+    let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
+    // Account 5 closes after the first 500 of 765 credits, and the others bounce on the next day.
+    let payments = [(); 3].map(|()| chain.submit_payment(4, create_transfers(&[(5, 1); 255])));
+    chain.run_ticks(1);
+    chain.submit_payment(5, Action::Close);
+    chain.run_ticks(1);
+    for _ in 0..2 {
+        chain.time_ms += DAY_MS;
+        chain.run_ticks(4);
+    }
+    chain.cluster.archive_and_prune().await;
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let request = create_statement_request(5);
+    let request = GetStatementRequest {
+        limit: 1000,
+        ..request
+    };
+    wait_until(async || client.get_statement(&request).await.ok()).await;
+    assert!(directory.path().join("index/0/6.1").exists());
+    let locator = PaymentLocator::from_payment(&payments[1]);
+    let result = client.get_status(&locator).await.unwrap();
+    assert_eq!(
+        (result.status(), result.bounced_transfers),
+        (PaymentStatus::Bounced, Vec::from_iter(245..255))
+    );
+}
+
+#[tokio::test]
+async fn skipped_partition_with_a_lost_block_is_indexed_in_order() {
+    let (chain, payments) = create_chain().await;
+    {
+        let mut replica = chain.cluster.replica.lock().unwrap();
+        for certified in &replica.master_blocks[5].clone().block.headers {
+            replica.blocks.remove(&certified.header.hash()).unwrap();
+        }
+    }
+    chain.cluster.archive_and_prune().await;
+    let directory = tempdir().unwrap();
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let request = create_statement_request(1);
+    let page = wait_until(async || {
+        (client.get_statement(&request).await.ok()).filter(|page| page.height == 15)
+    })
+    .await;
+    let amounts = Vec::from_iter(page.entries.iter().map(|entry| entry.amount));
+    assert_eq!((amounts, list_gaps(&page)[0].0), (vec![0, 200], 6));
+    assert_eq!(
+        get_status(&client, &payments[1]).await,
+        PaymentStatus::Settled
+    );
 }

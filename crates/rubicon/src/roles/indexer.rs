@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use rubicon_archive::{Archive, ArchiveConfig, Archiver, History};
-use rubicon_indexer::{Indexer, IndexerConfig, IndexerError};
+use rubicon_indexer::{DEFAULT_PARTITION_DURATION, Indexer, IndexerConfig, IndexerError};
 use rubicon_ledger::PaymentsApplication;
 use rubicon_network::Network;
 use rubicon_node::{EpochEnded, NodeSetup, Service};
@@ -73,6 +73,10 @@ pub fn start_indexer(runtime: &Runtime, setup: &NodeSetup) -> Result<Service> {
         shards: topology.list_indexed_shards(setup.node_id, genesis.shard_count()),
         retention: (config.retention_hours)
             .map(|hours| Duration::from_secs(hours.get().saturating_mul(3600))),
+        partition_duration: (config.partition_duration_s)
+            .map_or(DEFAULT_PARTITION_DURATION, |seconds| {
+                Duration::from_secs(seconds.get())
+            }),
         load_opening_state: config.create_genesis_loader(),
     };
     let indexer = Indexer::open(indexer_config, history)
