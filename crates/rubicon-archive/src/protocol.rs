@@ -1,6 +1,6 @@
 //! The Borsh-encoded messages between replicas, archivers and indexers.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -65,6 +65,8 @@ pub enum HistoryRequest {
     },
 }
 
+/// How long a replica holds a request for the next master block. It exceeds a tick.
+pub const MASTER_WAIT: Duration = Duration::from_millis(900);
 /// The size of every chunk of a block but the last.
 pub const BLOCK_CHUNK_BYTES: usize = MAX_MESSAGE_BYTES / 2;
 /// A block's commit record and its payments each fit one message.

@@ -53,6 +53,8 @@ pub enum Demand<'a> {
     Live,
     /// One object from a peer's disk.
     Stored,
+    /// The same, from a peer that may hold the request for this long until it has the object.
+    Upcoming(Duration),
     /// Part of a long download.
     Bulk(&'a Reservation<'a>),
 }
@@ -61,7 +63,7 @@ impl Demand<'_> {
     fn get_class(self) -> RequestClass {
         match self {
             Self::Live => RequestClass::Live,
-            Self::Stored => RequestClass::Stored,
+            Self::Stored | Self::Upcoming(_) => RequestClass::Stored,
             Self::Bulk(_) => RequestClass::Bulk,
         }
     }
@@ -196,6 +198,7 @@ impl Fetcher {
     fn get_transfer_allowance_ms(&self, demand: Demand<'_>) -> u64 {
         let queued_bytes = match demand {
             Demand::Live => return 0,
+            Demand::Upcoming(wait) => return wait.as_millis() as u64,
             Demand::Stored => 0,
             Demand::Bulk(reservation) => reservation.queued_bytes,
         };
@@ -240,6 +243,21 @@ impl Fetcher {
         }
     }
 
+    /// Like [`Self::reserve_bytes`], but exceeds the window after `timeout`. A search of silent peers can
+    /// hold its share for long, and such searches must not run one after another.
+    pub async fn reserve_bytes_within(
+        &self,
+        byte_count: u64,
+        timeout: Duration,
+    ) -> Reservation<'_> {
+        let reservation = (self.runtime).timeout(timeout, self.reserve_bytes(byte_count));
+        reservation.await.unwrap_or_else(|| Reservation {
+            fetcher: self,
+            byte_count,
+            queued_bytes: self.link.lock().reserve_bytes(byte_count),
+        })
+    }
+
     /// Waits until the running downloads no longer keep the window full. Concurrent ones would each
     /// take longer, and hold their memory here and at their providers meanwhile.
     pub async fn admit_download(&self, byte_count: u64) -> Admission<'_> {
@@ -277,6 +295,7 @@ impl Fetcher {
             Ok(bytes) if class == RequestClass::Bulk => {
                 self.record_transfer(provider, start, bytes.len());
             }
+            Ok(_) if matches!(demand, Demand::Upcoming(_)) => {}
             Ok(_) => (self.peers.lock()).record_latency(now_ms, provider, now_ms - sent_at_ms),
             Err(RequestError::Timeout) => {
                 self.demote_peer(peer);
@@ -321,9 +340,40 @@ impl Fetcher {
         F: Future<Output = Result<R, FetchError>>,
         V: Future<Output = Option<T>>,
     {
+        let search = Search::new(demand.get_class(), providers);
+        self.run_search(search, demand, request, validate).await
+    }
+
+    /// Like [`Self::fetch_and_validate`], for a caller that needs each provider's denial. It also asks
+    /// every unreachable provider, and more providers at once after each denial.
+    pub async fn fetch_exhaustively<R, T, F, V>(
+        &self,
+        providers: Vec<NodeId>,
+        demand: Demand<'_>,
+        request: impl Fn(NodeId) -> F,
+        validate: impl Fn(R) -> V,
+    ) -> Result<T, Missing>
+    where
+        F: Future<Output = Result<R, FetchError>>,
+        V: Future<Output = Option<T>>,
+    {
+        let search = Search::new_exhaustive(demand.get_class(), providers);
+        self.run_search(search, demand, request, validate).await
+    }
+
+    async fn run_search<R, T, F, V>(
+        &self,
+        mut search: Search,
+        demand: Demand<'_>,
+        request: impl Fn(NodeId) -> F,
+        validate: impl Fn(R) -> V,
+    ) -> Result<T, Missing>
+    where
+        F: Future<Output = Result<R, FetchError>>,
+        V: Future<Output = Option<T>>,
+    {
         let (class, topology) = (demand.get_class(), self.network.get_topology());
         let describe_peer = |id| self.describe_peer(&topology, id, class);
-        let mut search = Search::new(class, providers);
         let (mut requests, mut lacking) = (FuturesUnordered::new(), Vec::new());
         loop {
             let now_ms = self.runtime.monotonic_ms();
@@ -354,7 +404,10 @@ impl Fetcher {
                     Some(value) => return Ok(value),
                     None => self.suspect_peer(provider.id),
                 },
-                Err(FetchError::Absent) => lacking.push(provider.id),
+                Err(FetchError::Absent) => {
+                    lacking.push(provider.id);
+                    search.record_denial();
+                }
                 Err(FetchError::Failed) => {}
             }
             search.handle_failure(provider);

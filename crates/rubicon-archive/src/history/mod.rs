@@ -16,16 +16,17 @@ use std::{
     ops::Range,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU32, AtomicUsize, Ordering},
+        atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures::{FutureExt, future::join_all};
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
+use rubicon_fetch::{Demand, FetchError};
 use rubicon_master::{FinalityVerifier, MasterState, StateProof};
 use rubicon_network::Network;
 use rubicon_runtime::{Priority, Runtime};
@@ -36,22 +37,23 @@ use crate::{
     error::ignore_invalid,
     is_idle,
     legacy::IMPORT_EPOCH,
-    protocol::{Answer, ArchiverReport, HistoryRequest, MasterBlocks},
+    protocol::{Answer, ArchiverReport, HistoryRequest, MASTER_WAIT, MasterBlocks},
     reader::DamagePolicy,
     remote::RemoteArchive,
     storage::Backend,
 };
 pub use other_recovery::OtherRecovery;
-use peers::{MAX_REQUEST_TIMEOUT, Peers, REQUEST_TIMEOUT, ReplicaSet};
+use peers::{Peers, ReplicaSet};
 pub(crate) use start_filter::StartFilter;
 
 /// The pause after a failed archive operation.
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// A response has up to 64 master blocks.
 const PREFETCHED_ANCESTOR_COUNT: u64 = 63;
-/// Replicas prune at about the same time, so each denial makes a search ask this many more at once.
-const REQUESTS_PER_DENIAL: usize = 4;
-const MAX_CONCURRENT_REQUESTS: usize = 16;
+/// About what one message adds to an encoded block.
+const MESSAGE_BYTES: u64 = 100;
+/// The longest wait for a share of the download window.
+const WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Bounds the delay that a silent archive adds to data that a replica may have by then.
 const ARCHIVE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -75,9 +77,6 @@ struct HistorySources<A> {
     peers: Arc<Peers>,
     /// Whether replicas may prune a block that this reader skips.
     is_archiver: bool,
-    /// The timeout of a request for a shard block. It doubles after a failed round with a timeout,
-    /// since a large block may need longer, and halves after a fast response.
-    block_timeout: Mutex<Duration>,
     /// The blocks of the last response from a replica.
     master_blocks: Mutex<BTreeMap<u64, Arc<ArchivedMasterBlock>>>,
     /// The last master state that was read for its revisions.
@@ -153,7 +152,6 @@ impl<A: Application> History<A> {
             readers,
             reader_index: Arc::default(),
             is_archiver,
-            block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::default(),
             state_proof: Mutex::default(),
@@ -182,7 +180,6 @@ impl<A: Application> History<A> {
             reader_index: sources.reader_index.clone(),
             peers: sources.peers.clone(),
             is_archiver: sources.is_archiver,
-            block_timeout: Mutex::new(REQUEST_TIMEOUT),
             master_blocks: Mutex::default(),
             revision_state: Mutex::new(sources.revision_state.lock().clone()),
             state_proof: Mutex::default(),
@@ -472,57 +469,59 @@ impl<A: Application> History<A> {
         verify: impl Fn(R) -> V,
     ) -> Round<T> {
         let peers = &self.0.peers;
-        let (mut lacking, mut lowest_height, mut is_pending) = (Vec::new(), u64::MAX, false);
-        let is_shard_block = matches!(search.request, HistoryRequest::Block { .. });
-        let timeout = match is_shard_block {
-            true => *self.0.block_timeout.lock(),
-            false => REQUEST_TIMEOUT,
+        let reservation = match search.header {
+            Some(header) => {
+                let message_count =
+                    u64::from(header.external_count) + u64::from(header.internal_count);
+                let byte_count = message_count * MESSAGE_BYTES;
+                Some(
+                    (peers
+                        .fetcher
+                        .reserve_bytes_within(byte_count, WINDOW_TIMEOUT))
+                    .await,
+                )
+            }
+            None => None,
         };
-        let mut has_timed_out = false;
-        let ask_peer = |peer| async move {
-            let sent_at_us = self.0.runtime.monotonic_us();
-            let answer = peers.send_request(peer, &search.request, timeout).await;
-            let elapsed = Duration::from_micros(self.0.runtime.monotonic_us() - sent_at_us);
-            (peer, answer, elapsed)
-        };
-        let (mut remaining, mut requests) = (replicas.nodes.iter(), FuturesUnordered::new());
-        loop {
-            let max_count = MAX_CONCURRENT_REQUESTS.min(1 + REQUESTS_PER_DENIAL * lacking.len());
-            let next_peers = remaining.by_ref().take(max_count - requests.len());
-            requests.extend(next_peers.copied().map(ask_peer));
-            let Some((peer, answer, elapsed)) = requests.next().await else {
-                break;
-            };
-            has_timed_out |= elapsed >= timeout;
-            match answer {
-                Some(Answer::Found(response)) => match verify(response).await {
-                    Ok(value) => {
-                        peers.record_success(peer);
-                        if is_shard_block && elapsed < timeout / 4 {
-                            *self.0.block_timeout.lock() = REQUEST_TIMEOUT.max(timeout / 2);
-                        }
-                        return Round::Found(value);
-                    }
-                    Err(error) => {
-                        metrics::counter!("rubicon_history_invalid_responses_total").increment(1);
-                        tracing::warn!(peer = peer.0, %error, "refused a replica's response");
-                    }
-                },
+        let demand = (reservation.as_ref()).map_or(Demand::Upcoming(MASTER_WAIT), Demand::Bulk);
+        let (lowest_height, is_pending) = (&AtomicU64::new(u64::MAX), &AtomicBool::new(false));
+        let request = |peer| async move {
+            match peers.send_request(peer, &search.request, demand).await {
+                Some(Answer::Found(response)) => return Ok((peer, response)),
                 Some(Answer::Absent { next_height }) => {
                     peers.record_success(peer);
-                    lacking.push(peer);
-                    lowest_height = lowest_height.min(next_height);
-                    continue;
+                    lowest_height.fetch_min(next_height, Ordering::Relaxed);
+                    return Err(FetchError::Absent);
                 }
-                Some(Answer::Pending) => is_pending = true,
+                Some(Answer::Pending) => is_pending.store(true, Ordering::Relaxed),
                 Some(Answer::Oversized) | None => {}
             }
             peers.record_failure(peer);
-        }
-        if is_shard_block && has_timed_out {
-            tracing::warn!(request = ?search.request, ?timeout, "no replica has sent the block within the timeout");
-            *self.0.block_timeout.lock() = MAX_REQUEST_TIMEOUT.min(2 * timeout);
-        }
+            Err(FetchError::Failed)
+        };
+        let validate = |(peer, response): (NodeId, R)| {
+            verify(response).map(move |result| {
+                let result = result
+                    .inspect(|_| peers.record_success(peer))
+                    .inspect_err(|error| {
+                        metrics::counter!("rubicon_history_invalid_responses_total").increment(1);
+                        tracing::warn!(peer = peer.0, %error, "refused a replica's response");
+                        peers.record_failure(peer);
+                    });
+                result.ok()
+            })
+        };
+        let providers = replicas.nodes.clone();
+        let lacking = match (peers
+            .fetcher
+            .fetch_exhaustively(providers, demand, request, validate))
+        .await
+        {
+            Ok(value) => return Round::Found(value),
+            Err(missing) => missing.lacking,
+        };
+        drop(reservation);
+        let next_height = lowest_height.load(Ordering::Relaxed);
         let mut is_lost = peers.is_lost(replicas, &lacking, LOSS_TIMEOUT);
         if !is_lost && search.is_v1 && peers.is_lost(replicas, &lacking, V1_LOSS_TIMEOUT) {
             is_lost = !self.0.is_archiver;
@@ -531,13 +530,9 @@ impl<A: Application> History<A> {
             }
         }
         match () {
-            () if is_lost => Round::Lost {
-                next_height: lowest_height,
-            },
-            () if !lacking.is_empty() => Round::Pruned {
-                next_height: lowest_height,
-            },
-            () if is_pending => Round::Pending,
+            () if is_lost => Round::Lost { next_height },
+            () if !lacking.is_empty() => Round::Pruned { next_height },
+            () if is_pending.load(Ordering::Relaxed) => Round::Pending,
             () => Round::Failed,
         }
     }

@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use rubicon_engine::Application;
+use rubicon_fetch::Demand;
 use rubicon_master::{FinalityVerifier, StateProof};
 use rubicon_types::{ApprovedEpochStart, NodeId, StartReason};
 
-use super::{History, peers::REQUEST_TIMEOUT};
+use super::History;
 use crate::{
     ArchiveError, ArchiveReader, Result,
     protocol::{Answer, HistoryRequest},
@@ -83,7 +84,7 @@ impl<A: Application> History<A> {
         match (self
             .0
             .peers
-            .exchange_messages(peer, &request, REQUEST_TIMEOUT))
+            .exchange_messages(peer, &request, Demand::Stored))
         .await?
         {
             (_, Answer::Found(value)) => Some(value),

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rubicon_consensus::{RecoveryReviewer, RecoveryVerdict};
-use rubicon_fetch::Fetcher;
+use rubicon_fetch::{Demand, Fetcher, REQUEST_TIMEOUT};
 use rubicon_master::{FinalityVerifier, compute_quorum};
 use rubicon_network::{Channel, Network};
 use rubicon_runtime::Runtime;
@@ -20,16 +20,10 @@ use crate::protocol::{
     Answer, ArchiverReport, BLOCK_CHUNK_BYTES, HistoryRequest, HistoryResponse, MAX_BLOCK_BYTES,
 };
 
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-/// Allows for a full message at 1 MiB/s.
-pub(super) const MAX_REQUEST_TIMEOUT: Duration = Duration::from_secs(80);
 /// Failures that are further apart, plus one round of requests, are separate outages of a replica.
 const MAX_FAILURE_INTERVAL: Duration = Duration::from_secs(120);
 /// Half of the time that a client gives an indexer to describe itself.
 const REPORT_TIMEOUT: Duration = Duration::from_secs(1);
-/// A replica that takes longer for a valid answer is asked last afterwards. It exceeds a tick,
-/// for which a request for the next master block waits.
-const SLOW_RESPONSE_US: u64 = 1_200_000;
 
 /// The replicas that store one shard, or the master chain.
 pub(super) struct ReplicaSet {
@@ -43,8 +37,6 @@ pub(super) struct ReplicaSet {
 
 #[derive(Clone, Copy, Default)]
 struct PeerHealth {
-    /// When the peer last failed or was slow.
-    demoted_at_us: MonotonicUs,
     /// When the current run of failures began.
     failing_since_us: Option<MonotonicUs>,
     last_failure_us: MonotonicUs,
@@ -122,7 +114,7 @@ impl Peers {
         let probe = |peer| async move {
             let request = HistoryRequest::EpochStarts;
             let response =
-                self.exchange_messages::<Vec<ApprovedEpochStart>>(peer, &request, REQUEST_TIMEOUT);
+                self.exchange_messages::<Vec<ApprovedEpochStart>>(peer, &request, Demand::Stored);
             if response.await.is_none() {
                 self.record_failure(peer);
             }
@@ -172,7 +164,7 @@ impl Peers {
                 Hash::of_value("rubicon/history-provider", &(local_id, voter)),
             )
         });
-        let mut nodes = [&collators[..], &voters, &others].concat();
+        let nodes = (self.fetcher).rank_providers(&[&collators[..], &voters, &others].concat());
         let first_config = self
             .verifier
             .iter_epochs()
@@ -183,12 +175,6 @@ impl Peers {
             .map(|membership| membership.current.clone()))
         .or_else(|| first_config.map(MemberSet::from));
         let is_current = members == Some(MemberSet::from(&*self.verifier.latest_epoch().config));
-        let health = self.health.lock();
-        nodes.sort_by_key(|node| {
-            health
-                .get(node)
-                .map_or(MonotonicUs::ZERO, |health| health.demoted_at_us)
-        });
         ReplicaSet {
             nodes,
             voters,
@@ -201,23 +187,19 @@ impl Peers {
         &self,
         peer: NodeId,
         request: &HistoryRequest,
-        timeout: Duration,
+        demand: Demand<'_>,
     ) -> Option<Answer<T>> {
-        let sent_at_us = self.runtime.monotonic_us();
-        let (epoch, mut answer) = self.exchange_messages(peer, request, timeout).await?;
+        let (epoch, mut answer) = self.exchange_messages(peer, request, demand).await?;
         if let Answer::Oversized = answer {
-            let block = self.download_chunks(peer, request, timeout).await?;
+            let block = self.download_chunks(peer, request, demand).await?;
             answer = Answer::Found(decode(&encode(&block)).ok()?);
-        }
-        if self.runtime.monotonic_us() > sent_at_us + SLOW_RESPONSE_US {
-            self.demote_peer(peer);
         }
         if epoch > self.verifier.latest_epoch().number() {
             let response = self
                 .exchange_messages::<Vec<ApprovedEpochStart>>(
                     peer,
                     &HistoryRequest::EpochStarts,
-                    timeout,
+                    Demand::Stored,
                 )
                 .await?;
             if let (_, Answer::Found(starts)) = response {
@@ -252,7 +234,7 @@ impl Peers {
         &self,
         peer: NodeId,
         request: &HistoryRequest,
-        timeout: Duration,
+        demand: Demand<'_>,
     ) -> Option<Vec<u8>> {
         let HistoryRequest::Block {
             shard,
@@ -270,7 +252,7 @@ impl Peers {
                 hash,
                 offset: block.len() as u32,
             };
-            let response = self.exchange_messages::<Vec<u8>>(peer, &request, timeout);
+            let response = self.exchange_messages::<Vec<u8>>(peer, &request, demand);
             let (_, Answer::Found(chunk)) = response.await? else {
                 return None;
             };
@@ -286,11 +268,10 @@ impl Peers {
         &self,
         peer: NodeId,
         request: &HistoryRequest,
-        timeout: Duration,
+        demand: Demand<'_>,
     ) -> Option<HistoryResponse<T>> {
         let response =
-            self.network
-                .request(peer, Channel::History, encode(request).into(), timeout);
+            (self.fetcher).send_request(peer, Channel::History, encode(request).into(), demand);
         decode(&response.await.ok()?).ok()
     }
 
@@ -304,13 +285,8 @@ impl Peers {
         decode(&response.await.ok()?).ok()
     }
 
-    /// Moves `peer` to the end of the order.
-    pub fn demote_peer(&self, peer: NodeId) {
-        self.health.lock().entry(peer).or_default().demoted_at_us = self.runtime.monotonic_us();
-    }
-
     pub fn record_failure(&self, peer: NodeId) {
-        self.demote_peer(peer);
+        self.fetcher.demote_peer(peer);
         let (mut health, now_us) = (self.health.lock(), self.runtime.monotonic_us());
         let max_interval = MAX_FAILURE_INTERVAL + REQUEST_TIMEOUT * health.len() as u32;
         let health = health.entry(peer).or_default();
@@ -413,7 +389,7 @@ mod tests {
                     hash: Hash::ZERO,
                 };
                 let answer = peers
-                    .send_request::<Vec<u8>>(REPLICA, &request, REQUEST_TIMEOUT)
+                    .send_request::<Vec<u8>>(REPLICA, &request, Demand::Stored)
                     .await;
                 assert!(
                     matches!(answer, Some(Answer::Found(bytes)) if bytes == block),

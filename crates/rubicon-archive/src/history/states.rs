@@ -4,10 +4,11 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rubicon_engine::Application;
+use rubicon_fetch::Demand;
 use rubicon_master::{MasterState, StateProof, compute_quorum};
 use rubicon_types::NodeId;
 
-use super::{History, RETRY_DELAY, peers::REQUEST_TIMEOUT};
+use super::{History, RETRY_DELAY};
 use crate::protocol::{Answer, HistoryRequest};
 
 const MEMBERSHIP_INTERVAL: Duration = Duration::from_secs(1);
@@ -53,7 +54,7 @@ impl<A: Application> History<A> {
     ) -> Option<Arc<MasterState>> {
         let peers = &self.0.peers;
         let state = match peers
-            .send_request::<StateProof>(peer, &HistoryRequest::MasterState, REQUEST_TIMEOUT)
+            .send_request::<StateProof>(peer, &HistoryRequest::MasterState, Demand::Stored)
             .await
         {
             Some(Answer::Found(proof)) => (proof.clone())
@@ -65,7 +66,7 @@ impl<A: Application> History<A> {
         };
         match &state {
             Some(state) => self.update_membership(state),
-            None => peers.demote_peer(peer),
+            None => peers.fetcher.demote_peer(peer),
         }
         state
     }

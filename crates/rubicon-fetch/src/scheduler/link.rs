@@ -63,11 +63,14 @@ impl LinkEstimate {
 
     /// Reserves `byte_count` if the window has room, or is empty. Returns all reserved bytes.
     pub fn try_reserve(&mut self, byte_count: u64) -> Option<u64> {
-        let reserved_bytes = self.reserved_bytes + byte_count;
-        (self.reserved_bytes == 0 || reserved_bytes <= self.get_window_bytes()).then(|| {
-            self.reserved_bytes = reserved_bytes;
-            reserved_bytes
-        })
+        (self.reserved_bytes == 0 || self.reserved_bytes + byte_count <= self.get_window_bytes())
+            .then(|| self.reserve_bytes(byte_count))
+    }
+
+    /// Like [`Self::try_reserve`], even if the window is full.
+    pub fn reserve_bytes(&mut self, byte_count: u64) -> u64 {
+        self.reserved_bytes += byte_count;
+        self.reserved_bytes
     }
 
     pub fn release_bytes(&mut self, byte_count: u64) {

@@ -12,12 +12,18 @@ const MAX_UNREACHABLE_PROVIDERS: usize = 3;
 /// The peers of one site often lack the same data. So the search moves to another site after one
 /// overdue request, or after this many quick failures.
 const FAILURES_PER_SITE: usize = 4;
+/// Replicas prune at about the same time, so each denial makes an exhaustive search ask this many more at once.
+const REQUESTS_PER_DENIAL: usize = 4;
+const MAX_REQUESTS_AFTER_DENIALS: usize = 16;
 
 /// One pass over the providers of an object. Each is asked at most once.
 pub(crate) struct Search {
     class: RequestClass,
     /// The providers that have not been asked, in the caller's order.
     remaining: Vec<NodeId>,
+    is_exhaustive: bool,
+    /// Up to this many requests run without waiting for one to be overdue.
+    min_running_count: usize,
     running_count: usize,
     unreachable_count: usize,
     failure_counts: BTreeMap<SiteId, usize>,
@@ -30,10 +36,20 @@ impl Search {
         Self {
             class,
             remaining: providers,
+            is_exhaustive: false,
+            min_running_count: 1,
             running_count: 0,
             unreachable_count: 0,
             failure_counts: BTreeMap::new(),
             awaited: None,
+        }
+    }
+
+    /// A search that asks every provider before it fails.
+    pub fn new_exhaustive(class: RequestClass, providers: Vec<NodeId>) -> Self {
+        Self {
+            is_exhaustive: true,
+            ..Self::new(class, providers)
         }
     }
 
@@ -44,7 +60,8 @@ impl Search {
         peers: &PeerTable,
         describe_peer: impl Fn(NodeId) -> Provider,
     ) -> Option<Provider> {
-        if self.awaited.is_some() || self.running_count == MAX_CONCURRENT_REQUESTS {
+        let is_waiting = self.awaited.is_some() || self.running_count >= MAX_CONCURRENT_REQUESTS;
+        if is_waiting && self.running_count >= self.min_running_count {
             return None;
         }
         let get_rank = |(_, provider): &(usize, Provider)| {
@@ -61,7 +78,7 @@ impl Search {
         };
         let providers = self.remaining.iter().map(|peer| describe_peer(*peer));
         let (index, provider) = providers.enumerate().min_by_key(get_rank)?;
-        if !provider.is_reachable {
+        if !provider.is_reachable && !self.is_exhaustive {
             if self.unreachable_count == MAX_UNREACHABLE_PROVIDERS {
                 return None;
             }
@@ -91,6 +108,14 @@ impl Search {
         let (provider, _) = self.awaited.take()?;
         *self.failure_counts.entry(provider.site).or_default() += FAILURES_PER_SITE;
         Some(provider.id)
+    }
+
+    /// Records that a provider lacks the object.
+    pub fn record_denial(&mut self) {
+        if self.is_exhaustive {
+            self.min_running_count =
+                MAX_REQUESTS_AFTER_DENIALS.min(self.min_running_count + REQUESTS_PER_DENIAL);
+        }
     }
 
     pub fn handle_failure(&mut self, provider: Provider) {
@@ -142,6 +167,27 @@ mod tests {
         assert_eq!(ids[..13], [0, 1, 2, 3, 10, 11, 12, 13, 20, 21, 22, 23, 4]);
         ids.sort_unstable();
         assert_eq!(ids, Vec::from_iter(0..30));
+    }
+
+    #[test]
+    fn exhaustive_search_widens_with_each_denial_and_asks_every_unreachable_peer() {
+        let (_, peers) = start_search(RequestClass::Bulk);
+        let mut search = Search::new_exhaustive(RequestClass::Bulk, (0..30).map(NodeId).collect());
+        let describe_peer = |peer: NodeId| Provider {
+            is_reachable: peer.0 < 20,
+            ..create_provider(peer.0)
+        };
+        let mut round_sizes = Vec::new();
+        for _ in 0..5 {
+            let poll = || search.poll_provider(START, &peers, describe_peer);
+            let asked = Vec::from_iter(std::iter::from_fn(poll));
+            round_sizes.push(asked.len());
+            for provider in asked {
+                search.record_denial();
+                search.handle_failure(provider);
+            }
+        }
+        assert_eq!(round_sizes, [1, 5, 16, 8, 0]);
     }
 
     #[test]

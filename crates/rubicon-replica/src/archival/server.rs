@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::BorshSerialize;
 use bytes::Bytes;
-use rubicon_archive::protocol::{Answer, HistoryRequest, MasterBlocks};
+use rubicon_archive::protocol::{Answer, HistoryRequest, MASTER_WAIT, MasterBlocks};
 use rubicon_engine::Application;
 use rubicon_network::Channel;
 use rubicon_runtime::Priority;
@@ -26,8 +26,6 @@ use crate::{
 const MAX_REQUESTS_PER_PEER: usize = 1024;
 /// Each read holds a response in memory. A peer's further ones wait.
 const MAX_READS_PER_PEER: usize = 8;
-/// How long a request for the next master block waits. It exceeds a tick.
-const MASTER_TIMEOUT: Duration = Duration::from_millis(900);
 const MAX_MASTER_BLOCKS: u64 = 64;
 /// A response takes no further master block once it is this large.
 const MASTER_RESPONSE_BYTES: usize = 2 << 20;
@@ -163,7 +161,7 @@ async fn read_master_blocks(
             .ok()
             .map(drop)
     };
-    process.runtime.timeout(MASTER_TIMEOUT, wait).await??;
+    process.runtime.timeout(MASTER_WAIT, wait).await??;
     let (mut blocks, mut byte_count) = (Vec::new(), 0);
     let history = match master.read_block(first_height).await {
         Some(_) => Arc::default(),
