@@ -2,10 +2,13 @@
 
 use std::{
     collections::BTreeSet,
+    fs::File,
+    io::{self, Read},
     path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
+use rubicon_store::DiskFile;
 use rubicon_types::{Genesis, NodeId, Role, ShardId, ShardSet, Topology};
 
 use crate::{files, members_file::MembersFile};
@@ -16,6 +19,29 @@ pub const OPENING_FILE: &str = "opening.json";
 /// The file of `shard`'s opening snapshot.
 pub fn get_snapshot_path(genesis_state_directory: &Path, shard: ShardId) -> PathBuf {
     genesis_state_directory.join(format!("shard-{shard}.snapshot"))
+}
+
+/// An opening snapshot. Once a large one is closed, it leaves the page cache, where it would displace addresses.
+pub(crate) struct OpeningFile(pub File);
+
+impl Read for OpeningFile {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Drop for OpeningFile {
+    fn drop(&mut self) {
+        /// The processes of a local cluster share the smaller ones.
+        const MIN_EVICTED_BYTES: u64 = 128 << 20;
+        if self
+            .0
+            .get_length()
+            .is_ok_and(|length| length >= MIN_EVICTED_BYTES)
+        {
+            self.0.evict_from_cache();
+        }
+    }
 }
 
 /// Reads and validates a genesis file.

@@ -188,7 +188,9 @@ impl NodeConfig {
     pub fn open_genesis_state(&self, shard: ShardId) -> Option<OpeningStateReader> {
         let directory = self.genesis_state_directory.as_ref()?;
         let file = fs::File::open(chain_files::get_snapshot_path(directory, shard)).ok()?;
-        Some(Box::new(std::io::BufReader::new(file)))
+        Some(Box::new(std::io::BufReader::new(chain_files::OpeningFile(
+            file,
+        ))))
     }
 
     /// Wraps [`open_genesis_state`](Self::open_genesis_state) for replicas, archivers and indexers.

@@ -56,6 +56,8 @@ pub(crate) struct Process {
     /// The highest master block that a catch-up has requested in advance. It is locked during that request.
     pub prefetched_master_height: tokio::sync::Mutex<u64>,
     pub address_table: AddressTable,
+    /// Held by the shard that writes a periodic snapshot. The others capture theirs only afterwards.
+    pub periodic_snapshot_lock: tokio::sync::Mutex<()>,
     pub slice_faults: SliceFaults,
     pub ignores_back_pressure: AtomicBool,
     /// Set to the reason when an internal check fails and the process must stop.
@@ -79,6 +81,7 @@ impl Process {
             epoch_keys: Mutex::new(Arc::new(EpochKeys::new(&config))),
             prefetched_master_height: Default::default(),
             address_table: AddressTable::default(),
+            periodic_snapshot_lock: Default::default(),
             slice_faults: SliceFaults::default(),
             ignores_back_pressure: AtomicBool::new(false),
             failure: watch::Sender::new(None),

@@ -17,7 +17,9 @@ use rubicon_store::{Pruner, StoreError};
 use crate::{
     context::ShardMapWatch,
     outbox::{copy_outgoing_slices, repair_outbox},
-    retention_rules::{KeptHeights, compute_max_change_file_cost, compute_max_log_cost},
+    retention_rules::{
+        KeptHeights, compute_max_change_file_cost, compute_max_log_cost, is_first_snapshot_due,
+    },
     snapshot::{Snapshots, add_snapshot, save_state},
     state_files::SaveProgress,
 };
@@ -46,12 +48,15 @@ async fn limit_change_files(snapshots: &Snapshots<impl Application>) -> Result<(
         let random_value = shard.process.runtime.random_u64();
         let is_due = |progress: &SaveProgress| {
             let account_count = shard.read_master_entry(|entry| entry.header.account_count);
-            // Until the first snapshot, change files depend on the opening state, which is outside the store.
-            let max_cost = match progress.has_snapshot {
-                true => compute_max_change_file_cost(account_count, random_value),
-                false => 0,
-            };
-            progress.change_file_cost > max_cost
+            let cost = progress.change_file_cost;
+            match progress.has_snapshot {
+                true => cost > compute_max_change_file_cost(account_count, random_value),
+                // Without its outgoing slices, a replica may be about to save a downloaded state.
+                false => {
+                    is_first_snapshot_due(account_count, cost)
+                        && (cost > 0 || shard.status.borrow().has_outgoing_slices)
+                }
+            }
         };
         wait_for_progress(snapshots, is_due).await;
         add_snapshot(snapshots).await?;

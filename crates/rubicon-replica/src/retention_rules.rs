@@ -12,9 +12,11 @@ pub(crate) const BLOCK_READ_COST: u64 = 2 << 10;
 pub(crate) const LARGE_STATE_BYTES: u64 = 2 << 20;
 const MESSAGE_COST: u64 = 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 25;
-/// The most that snapshots write for each byte of change files. A byte of changes takes about six times
-/// as long to apply as one of a snapshot takes to load (`journal/saved-states.md`).
-const SNAPSHOT_BYTES_PER_CHANGE_BYTE: u64 = 4;
+/// The most that snapshots write for each byte of change files; the mean is 8. A byte of changes takes
+/// about six times as long to apply as one of a snapshot takes to load (`journal/saved-states.md`).
+const SNAPSHOT_BYTES_PER_CHANGE_BYTE: u64 = 12;
+/// The first snapshot of an opening state of this size takes over a second.
+const MIN_EARLY_SNAPSHOT_BYTES: u64 = 64 << 20;
 /// A change file costs at least this fraction of the log's budget, or [`MAX_LOG_COST`]. That bounds
 /// the number of files of a shard whose blocks are small.
 const CHANGE_FILES_PER_BUDGET: u64 = 256;
@@ -36,22 +38,29 @@ pub(crate) fn estimate_snapshot_bytes(account_count: u64) -> u64 {
     account_count * SNAPSHOT_BYTES_PER_ACCOUNT
 }
 
-/// Adds up to half of `cost`, so that shards and processes do not all write at once.
-fn add_jitter(cost: u64, random_value: u64) -> u64 {
-    cost * (100 + random_value % 50) / 100
+/// Adds less than `max_percent` of `cost`, so that shards and processes do not all write at once.
+fn add_jitter(cost: u64, max_percent: u64, random_value: u64) -> u64 {
+    cost * (100 + random_value % max_percent) / 100
 }
 
 /// The cost of the unsaved blocks above which the state is saved.
 pub(crate) fn compute_max_log_cost(random_value: u64) -> u64 {
-    add_jitter(MAX_LOG_COST, random_value)
+    add_jitter(MAX_LOG_COST, 50, random_value)
 }
 
 /// The cost of the change files above which a snapshot is due.
 pub(crate) fn compute_max_change_file_cost(account_count: u64, random_value: u64) -> u64 {
     add_jitter(
         estimate_snapshot_bytes(account_count) / SNAPSHOT_BYTES_PER_CHANGE_BYTE,
+        100,
         random_value,
     )
+}
+
+/// Whether a replica that has only its opening state, which is outside the store, needs a snapshot.
+/// A large one does not wait for the first change file, which all replicas would write at once under load.
+pub(crate) fn is_first_snapshot_due(account_count: u64, change_file_cost: u64) -> bool {
+    change_file_cost > 0 || estimate_snapshot_bytes(account_count) >= MIN_EARLY_SNAPSHOT_BYTES
 }
 
 /// The heights whose blocks must be copied out of the segments that are pruned.
@@ -93,8 +102,15 @@ mod tests {
 
     #[test]
     fn snapshot_threshold_grows_with_the_accounts() {
-        assert_eq!(compute_max_change_file_cost(1_000_000, 50), 6_250_000);
-        assert_eq!(compute_max_change_file_cost(2_000_000, 49), 18_625_000);
+        assert_eq!(compute_max_change_file_cost(1_200_000, 100), 2_500_000);
+        assert_eq!(compute_max_change_file_cost(2_400_000, 99), 9_950_000);
+    }
+
+    #[test]
+    fn only_a_large_opening_state_gets_a_snapshot_before_its_first_change_file() {
+        let results = [(1_000_000, 0), (1_000_000, 1), (16_000_000, 0)]
+            .map(|(account_count, cost)| is_first_snapshot_due(account_count, cost));
+        assert_eq!(results, [false, true, true]);
     }
 
     #[test]

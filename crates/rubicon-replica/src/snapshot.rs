@@ -48,6 +48,8 @@ pub(crate) async fn write_snapshot(
 pub(crate) async fn add_snapshot(
     snapshots: &Snapshots<impl Application>,
 ) -> Result<(), StoreError> {
+    let process = &snapshots.chain.blocks.process;
+    let _process_guard = process.periodic_snapshot_lock.lock().await;
     let _guard = snapshots.snapshot_lock.lock().await;
     write_snapshot_file(&snapshots.chain).await.map(drop)
 }

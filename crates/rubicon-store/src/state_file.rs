@@ -3,6 +3,7 @@
 
 use std::{
     io::{self, BufWriter, Read, Write},
+    ops::Range,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,6 +17,10 @@ use crate::{
 const CHECKSUM_BYTES: u64 = size_of::<u64>() as u64;
 /// At most one chunk is queued at the device, which bounds the delay that a log sync sees.
 const CHUNK_BYTES: usize = 512 << 10;
+/// A pruning may wait for a file of up to this size, so only the rest of a file backs off.
+const UNTHROTTLED_BYTES: u64 = 16 << 20;
+/// A chunk that takes longer than the rate limit allows is followed by a pause of this many times its duration.
+const BACKOFF_FACTOR: u32 = 3;
 
 impl Store {
     pub(crate) async fn write_state_file(
@@ -168,10 +173,9 @@ fn write_file(
         file: &*file,
         hasher: create_hasher(shared, file_name),
         written_bytes: 0,
-        rate_limit: shared
-            .disk
-            .is_blocking()
-            .then(|| (Instant::now(), shared.config.snapshot_bytes_per_s.max(1))),
+        bytes_per_s: Some(shared.config.snapshot_bytes_per_s.max(1))
+            .filter(|rate| *rate < u64::MAX && shared.disk.is_blocking()),
+        next_write_time: Instant::now(),
         disk_error: None,
     };
     let mut buffered = BufWriter::with_capacity(CHUNK_BYTES, &mut writer);
@@ -198,31 +202,62 @@ fn write_file(
         .sync_directory()
         .with_context("sync the directory of", &name)?;
     shared.state_files.lock().insert(file_name);
+    evict_older_snapshots(shared, file_name);
     metrics::counter!("rubicon_store_snapshot_bytes_total").increment(writer.written_bytes);
     Ok(Ok(()))
 }
 
-/// Writes one chunk at a time, and waits for the device and the rate limit after each.
+/// Only the newest snapshot of a shard speeds up a restart. The others would displace addresses from the page cache.
+fn evict_older_snapshots(shared: &StoreState, newest: FileName) {
+    let FileName::Snapshot { shard, height } = newest else {
+        return;
+    };
+    let older = FileName::Snapshot { shard, height: 0 }..FileName::Snapshot { shard, height };
+    let names = Vec::from_iter(shared.state_files.lock().range(older).copied());
+    for name in names {
+        if let Ok(file) = shared.disk.open_file(&name.to_string()) {
+            file.evict_from_cache();
+        }
+    }
+}
+
+/// The time from the start of the write of `range` to that of the next. The write took `duration`.
+fn compute_write_interval(range: Range<u64>, bytes_per_s: u64, duration: Duration) -> Duration {
+    let interval = Duration::from_secs_f64((range.end - range.start) as f64 / bytes_per_s as f64);
+    let chunk_interval = Duration::from_secs_f64(CHUNK_BYTES as f64 / bytes_per_s as f64);
+    match range.start >= UNTHROTTLED_BYTES && duration > chunk_interval {
+        true => duration * (1 + BACKOFF_FACTOR),
+        false => interval,
+    }
+}
+
+/// Writes one chunk at a time, and waits for the device and the rate limit. It does not make up for a delay.
 struct PacedWriter<'a> {
     file: &'a dyn DiskFile,
     hasher: Xxh3,
     written_bytes: u64,
-    /// The start time and the limit in bytes per second. A simulated disk has none.
-    rate_limit: Option<(Instant, u64)>,
+    /// The rate limit. A simulated disk has none.
+    bytes_per_s: Option<u64>,
+    next_write_time: Instant,
     disk_error: Option<io::Error>,
 }
 
 impl PacedWriter<'_> {
     fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
         let range = self.written_bytes..self.written_bytes + chunk.len() as u64;
+        std::thread::sleep(
+            self.next_write_time
+                .saturating_duration_since(Instant::now()),
+        );
+        let start_time = Instant::now();
         self.file.write_at(range.start, chunk)?;
         self.file.wait_for_writeback(0..range.start)?;
         self.file.start_writeback(range.clone())?;
         self.hasher.update(chunk);
         self.written_bytes = range.end;
-        if let Some((start_time, bytes_per_s)) = self.rate_limit {
-            let minimum_duration = Duration::from_secs_f64(range.start as f64 / bytes_per_s as f64);
-            std::thread::sleep(minimum_duration.saturating_sub(start_time.elapsed()));
+        if let Some(bytes_per_s) = self.bytes_per_s {
+            self.next_write_time =
+                start_time + compute_write_interval(range, bytes_per_s, start_time.elapsed());
         }
         Ok(())
     }
@@ -238,5 +273,23 @@ impl Write for PacedWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_file_backs_off_from_a_slow_device() {
+        let cases = [(0, 20), (UNTHROTTLED_BYTES, 7), (UNTHROTTLED_BYTES, 20)];
+        let intervals_ms = cases.map(|(start, duration_ms)| {
+            let (range, duration) = (
+                start..start + CHUNK_BYTES as u64,
+                Duration::from_millis(duration_ms),
+            );
+            compute_write_interval(range, 64 << 20, duration).as_millis()
+        });
+        assert_eq!(intervals_ms, [7, 7, 80]);
     }
 }

@@ -106,7 +106,7 @@ fn pruning_writes_change_files_and_snapshots_follow_their_size() {
         // The first snapshot precedes these change files.
         let later_snapshot_bytes: usize = snapshots[1..].iter().sum();
         assert!(
-            later_snapshot_bytes <= 4 * change_files.iter().sum::<usize>(),
+            later_snapshot_bytes <= 12 * change_files.iter().sum::<usize>(),
             "{written_files:?}"
         );
         assert!(
