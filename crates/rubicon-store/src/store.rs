@@ -23,7 +23,7 @@ use crate::{
     recovery::{Recovery, evict_last_segment, recover_store},
     retirement::{RETIRED_DIRECTORY_PREFIX, complete_retirement},
     synced_length::SyncedLength,
-    writer::{SegmentWriter, run_writer},
+    writer::{SegmentWriter, pace_writer, run_writer},
 };
 
 const SEGMENTS_PER_BUDGET: u64 = 16;
@@ -76,6 +76,8 @@ pub(crate) struct StoreState {
     pub config: StoreConfig,
     pub queue: Mutex<WriteQueue>,
     pub writer_wakeup: Notify,
+    /// Wakes [`pace_writer`].
+    appends: Arc<Notify>,
     /// Held by the writer for as long as it runs.
     writer_lock: Arc<tokio::sync::Mutex<()>>,
     pub pruning: Arc<Pruning>,
@@ -141,6 +143,12 @@ impl Store {
         } else {
             runtime.spawn("store_writer", writer);
         }
+        let pacer = pace_writer(
+            Arc::downgrade(shared),
+            shared.appends.clone(),
+            runtime.clone(),
+        );
+        runtime.spawn("store_pacer", pacer);
         runtime.spawn(
             "store_deleter",
             run_deleter(shared.clone(), runtime.clone()),
@@ -223,6 +231,7 @@ impl Store {
             chain_id,
             queue: Mutex::new(WriteQueue::new(recovery.segments, segment_bytes, chain_id)),
             writer_wakeup: Notify::new(),
+            appends: Arc::default(),
             writer_lock: Arc::default(),
             pruning: Arc::new(Pruning::new(config.budget_bytes, random_value)),
             config,
@@ -262,7 +271,7 @@ impl Store {
         }
         let location = queue.push_record(key, payload);
         drop(queue);
-        shared.writer_wakeup.notify_one();
+        shared.appends.notify_one();
         location
     }
 
@@ -396,6 +405,7 @@ impl StoreState {
     fn stop(&self) {
         self.queue.lock().stop(StoreError::NotWritable);
         self.writer_wakeup.notify_one();
+        self.appends.notify_one();
         self.pruning.deleter_wakeup.notify_one();
     }
 

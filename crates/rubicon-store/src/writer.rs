@@ -1,9 +1,13 @@
 //! Writes the queued records to segment files, with group commit.
 
-use std::sync::Arc;
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use rubicon_runtime::Runtime;
-use rubicon_types::{Hash, MonotonicUs};
+use rubicon_types::Hash;
+use tokio::sync::Notify;
 
 use crate::{
     Disk, DiskFile, Location, RecordKey, Result,
@@ -20,11 +24,11 @@ use crate::{
 /// Data is handed to the device in aligned steps of this size between syncs, so that a sync has
 /// little left to write (`journal/log-writes.md`).
 const WRITEBACK_STEP_BYTES: u64 = 128 << 10;
-/// Each request to the device has a fixed cost. So this soon after one, steps collect up to this size.
-const WRITEBACK_INTERVAL_US: u64 = 10_000;
-const MAX_COLLECTED_BYTES: u64 = 1 << 20;
+/// Each wake-up, write and request to the device has a fixed cost. So after an append has woken the
+/// writer, only a sync does for this long.
+const WRITE_INTERVAL: Duration = Duration::from_millis(10);
 /// Smaller payloads are copied into one buffer, which saves system calls.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
+const WRITE_BUFFER_BYTES: usize = 1 << 20;
 
 /// The segment that is being appended to.
 pub(crate) struct SegmentWriter {
@@ -36,8 +40,6 @@ pub(crate) struct SegmentWriter {
     buffer: Vec<u8>,
     pub written_bytes: u64,
     writeback_bytes: u64,
-    /// The monotonic time until which steps collect.
-    collect_until_us: MonotonicUs,
 }
 
 impl SegmentWriter {
@@ -50,7 +52,6 @@ impl SegmentWriter {
             buffer: Vec::new(),
             written_bytes: length_bytes,
             writeback_bytes: length_bytes,
-            collect_until_us: MonotonicUs::ZERO,
         }
     }
 
@@ -139,15 +140,18 @@ impl SegmentWriter {
         }
         self.buffer
             .extend_from_slice(&self.id.encode_header(offset, key, payload));
-        if self.buffer.len() + payload.len() <= WRITE_BUFFER_BYTES {
+        if payload.len() < WRITE_BUFFER_BYTES {
             self.buffer.extend_from_slice(payload);
-            return Ok(());
+        } else {
+            self.flush_buffer()?;
+            self.file
+                .write_at(self.written_bytes, payload)
+                .with_context("write", &self.name)?;
+            self.written_bytes += payload.len() as u64;
         }
-        self.flush_buffer()?;
-        self.file
-            .write_at(self.written_bytes, payload)
-            .with_context("write", &self.name)?;
-        self.written_bytes += payload.len() as u64;
+        if self.buffer.len() >= WRITE_BUFFER_BYTES {
+            self.flush_buffer()?;
+        }
         Ok(())
     }
 
@@ -162,14 +166,9 @@ impl SegmentWriter {
         Ok(())
     }
 
-    fn start_writeback(&mut self, now_us: MonotonicUs) -> Result<()> {
+    fn start_writeback(&mut self) -> Result<()> {
         let end = self.written_bytes / WRITEBACK_STEP_BYTES * WRITEBACK_STEP_BYTES;
-        let min_bytes = match now_us < self.collect_until_us {
-            true => MAX_COLLECTED_BYTES,
-            false => 1,
-        };
-        if end >= self.writeback_bytes + min_bytes {
-            self.collect_until_us = now_us + WRITEBACK_INTERVAL_US;
+        if end > self.writeback_bytes {
             self.file
                 .start_writeback(self.writeback_bytes..end)
                 .with_context("write", &self.name)?;
@@ -196,6 +195,20 @@ impl SegmentWriter {
         // The next segment reuses these pages. New ones can be slow to get (`journal/allocator.md`).
         self.file.evict_from_cache();
         Ok(())
+    }
+}
+
+/// Wakes the writer for the appended records, at most once per [`WRITE_INTERVAL`].
+pub(crate) async fn pace_writer(shared: Weak<StoreState>, appends: Arc<Notify>, runtime: Runtime) {
+    loop {
+        appends.notified().await;
+        match shared.upgrade() {
+            Some(shared) if shared.queue.lock().check_writable().is_ok() => {
+                shared.writer_wakeup.notify_one()
+            }
+            _ => return,
+        }
+        runtime.sleep(WRITE_INTERVAL).await;
     }
 }
 
@@ -241,12 +254,12 @@ async fn write_batch(
         }
         assert_eq!(record.location.offset, segment.get_next_offset());
         segment.write_record(record.key, &record.payload)?;
-        segment.start_writeback(runtime.monotonic_us())?;
+        segment.start_writeback()?;
     }
     segment.flush_buffer()?;
     shared.queue.lock().complete_write(&batch);
     if !batch.needs_sync {
-        return segment.start_writeback(runtime.monotonic_us());
+        return segment.start_writeback();
     }
     let start_us = runtime.monotonic_us();
     shared.wait_for_simulated_sync().await;

@@ -53,6 +53,23 @@ fn concurrent_syncs_share_one_flush_and_an_idle_sync_needs_none() {
 }
 
 #[test]
+fn appends_without_a_sync_share_one_write_per_interval() {
+    run_simulated(2, async |runtime| {
+        let disk = MemoryDisk::new(2);
+        let (store, _) = open_store(&runtime, &disk).unwrap();
+        let initial_count = disk.get_operation_count();
+        for height in 0..8 {
+            store.append(create_key(height), "record".into());
+            runtime.sleep(Duration::from_millis(1)).await;
+        }
+        assert_eq!(disk.get_operation_count() - initial_count, 1);
+        runtime.sleep(Duration::from_millis(3)).await;
+        assert_eq!(disk.get_operation_count() - initial_count, 2);
+        assert_eq!(store.pending_bytes(), 0);
+    });
+}
+
+#[test]
 fn sync_does_not_cover_a_record_appended_during_it() {
     run_simulated(3, async |runtime| {
         let disk = MemoryDisk::new(3);
