@@ -37,6 +37,9 @@ impl BitWriter {
     }
 }
 
+/// The bits that one load of a word gives at any offset.
+const PEEKED_BITS: u32 = 57;
+
 /// Reads what a [`BitWriter`] wrote. Beyond the end it reads zeros, so check [`Self::is_at_end`] last.
 pub struct BitReader<'a> {
     bytes: &'a [u8],
@@ -52,20 +55,26 @@ impl<'a> BitReader<'a> {
         }
     }
 
+    /// At least the next [`PEEKED_BITS`] bits.
     #[inline(always)]
-    fn peek_word(&self) -> u64 {
-        let rest = self.bytes.get(self.bit_offset / 8..).unwrap_or_default();
-        let window = rest.first_chunk().copied();
-        (u128::from_le_bytes(window.unwrap_or_else(|| pad_window(rest))) >> (self.bit_offset % 8))
-            as u64
+    fn peek_bits(&self) -> u64 {
+        let offset = self.bit_offset / 8;
+        let word = match self.bytes.get(offset..offset + 8) {
+            Some(bytes) => u64::from_le_bytes(bytes.try_into().expect("the range has 8 bytes")),
+            None => pad_word(self.bytes, offset),
+        };
+        word >> (self.bit_offset % 8)
     }
 
     /// Reads `bit_count` bits, at most 64.
     #[inline(always)]
     pub fn read_bits(&mut self, bit_count: u32) -> u64 {
-        let value = keep_low_bits(self.peek_word(), bit_count);
+        let mut bits = self.peek_bits();
+        if bit_count > PEEKED_BITS {
+            bits = peek_word(self.bytes, self.bit_offset);
+        }
         self.bit_offset += bit_count as usize;
-        value
+        keep_low_bits(bits, bit_count)
     }
 
     /// Reads one bit.
@@ -80,9 +89,18 @@ impl<'a> BitReader<'a> {
     }
 }
 
+/// The 8 bytes from `offset`, with zeros beyond the end.
 #[cold]
-fn pad_window(bytes: &[u8]) -> [u8; 16] {
-    std::array::from_fn(|index| bytes.get(index).copied().unwrap_or(0))
+fn pad_word(bytes: &[u8], offset: usize) -> u64 {
+    let get_byte = |index| bytes.get(offset + index).copied().unwrap_or(0);
+    u64::from_le_bytes(std::array::from_fn(get_byte))
+}
+
+/// The 64 bits from `bit_offset`.
+#[cold]
+fn peek_word(bytes: &[u8], bit_offset: usize) -> u64 {
+    let [low, high] = [0, 8].map(|offset| u128::from(pad_word(bytes, bit_offset / 8 + offset)));
+    ((high << 64 | low) >> (bit_offset % 8)) as u64
 }
 
 #[inline(always)]
@@ -113,11 +131,19 @@ impl NumberCode {
     /// Reads a value that [`Self::write_number`] wrote after the same earlier values.
     #[inline(always)]
     pub fn read_number(&mut self, reader: &mut BitReader<'_>) -> u64 {
-        let excess_length = reader.peek_word().trailing_zeros();
-        reader.bit_offset += excess_length as usize + 1;
-        let bit_count = (self.length_sum / 4 + excess_length.saturating_sub(1)).min(u64::BITS);
-        let leading_bit = u64::from(excess_length > 0).unbounded_shl(bit_count);
-        let value = reader.read_bits(bit_count) | leading_bit;
+        let bits = reader.peek_bits();
+        let excess_length = bits.trailing_zeros();
+        let bit_count = self.length_sum / 4 + excess_length.saturating_sub(1);
+        let value = if excess_length + bit_count < PEEKED_BITS {
+            reader.bit_offset += (excess_length + 1 + bit_count) as usize;
+            let leading_bit = u64::from(excess_length > 0) << bit_count;
+            bits >> (excess_length + 1) & ((1 << bit_count) - 1) | leading_bit
+        } else {
+            let excess_length = peek_word(reader.bytes, reader.bit_offset).trailing_zeros();
+            reader.bit_offset += excess_length as usize + 1;
+            let bit_count = (self.length_sum / 4 + excess_length.saturating_sub(1)).min(u64::BITS);
+            reader.read_bits(bit_count) | u64::from(excess_length > 0).unbounded_shl(bit_count)
+        };
         self.add_value(value);
         value
     }
