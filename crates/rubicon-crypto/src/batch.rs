@@ -3,6 +3,8 @@
 //! A weight is one of 2^64 consecutive integers. With an invalid signature in the batch, and all other
 //! weights fixed, at most one of them satisfies the equation.
 
+use std::cell::Cell;
+
 use rand::RngExt;
 
 use crate::{
@@ -23,6 +25,14 @@ pub(crate) const BASE_POINT: Row = {
     bytes[0] = 0x58;
     bytes
 };
+
+/// 6 MiB, which holds the points of a verifier's largest job.
+const MAX_KEPT_POINT_COUNT: usize = 3 << 14;
+
+thread_local! {
+    /// A check overwrites each point that it uses. Initializing them first took 2% of its time.
+    static POINT_BUFFER: Cell<Vec<StoredAddend>> = const { Cell::new(Vec::new()) };
+}
 
 /// The bits of an entry of [`KeyTerms::indexes`] that also depend on its key.
 const TAG_MASK: u32 = 0xfff << 20;
@@ -62,7 +72,11 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
         return false;
     };
     let multipliers = Multipliers::new(short_windows, &scalars, &weight_words);
-    let mut points = vec![StoredAddend::IDENTITY; multipliers.count_terms() + 1];
+    let mut buffer = POINT_BUFFER.take();
+    let term_count = multipliers.count_terms();
+    buffer.resize(buffer.len().max(term_count + 1), StoredAddend::IDENTITY);
+    buffer[term_count] = StoredAddend::IDENTITY;
+    let points = &mut buffer[..=term_count];
     let (key_points, commitment_points) = points.split_at_mut(keys.len());
     let commitments = Vec::from_iter(items.iter().map(BatchItem::get_commitment));
     let remaining_keys = F::Vector::call_outlined(
@@ -73,7 +87,7 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
         #[inline(always)]
         || decompress_by_hints::<F>(&commitments, hints, commitment_points),
     );
-    decompress_by_roots::<F>(&keys, &remaining_keys, cache, key_points).is_empty()
+    let is_valid = decompress_by_roots::<F>(&keys, &remaining_keys, cache, key_points).is_empty()
         && decompress_by_roots::<F>(
             &commitments,
             &remaining_commitments,
@@ -84,10 +98,14 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
         && F::Vector::call_outlined(
             #[inline(always)]
             || {
-                sum_multiples::<F>(&multipliers, &points).find_small_order_lanes()
+                sum_multiples::<F>(&multipliers, points).find_small_order_lanes()
                     == F::Vector::ALL_LANES
             },
-        )
+        );
+    if buffer.len() <= MAX_KEPT_POINT_COUNT {
+        POINT_BUFFER.set(buffer);
+    }
+    is_valid
 }
 
 impl<'a> KeyTerms<'a> {

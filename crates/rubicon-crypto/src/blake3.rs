@@ -10,13 +10,13 @@ const IV: [u32; 8] = [
     0x6A09E667, 0xBB67AE85, 0x3C6EF372, 0xA54FF53A, 0x510E527F, 0x9B05688C, 0x1F83D9AB, 0x5BE0CD19,
 ];
 const PERMUTATION: [usize; 16] = [2, 6, 3, 10, 7, 0, 4, 13, 1, 11, 12, 5, 9, 14, 15, 8];
-const CHUNK_START: u8 = 1;
-const CHUNK_END_AND_ROOT: u8 = 2 | 8;
+const CHUNK_START: u32 = 1;
+const CHUNK_END_AND_ROOT: u32 = 2 | 8;
 
 /// Returns `BLAKE3(prefix || message)` for each message.
 pub(crate) fn hash_messages<V: Vector>(prefix: &[u8], messages: &[&[u8]]) -> Vec<[u8; 32]> {
     let (mut digests, mut buffer) = (vec![[0; 32]; messages.len()], Vec::new());
-    let width = 2 * V::LANE_COUNT;
+    let (width, mut buffered_lengths) = (2 * V::LANE_COUNT, None);
     for (messages, digests) in messages.chunks(width).zip(digests.chunks_mut(width)) {
         let mut lengths = [0; MAX_MESSAGE_COUNT];
         for (length, message) in lengths.iter_mut().zip(messages) {
@@ -36,10 +36,15 @@ pub(crate) fn hash_messages<V: Vector>(prefix: &[u8], messages: &[&[u8]]) -> Vec
             }
             continue;
         }
-        buffer.clear();
-        buffer.resize(width * stride, 0);
+        // With the same lengths, the prefixes and the padding are still there.
+        if buffered_lengths.replace(lengths) != Some(lengths) {
+            buffer.clear();
+            buffer.resize(width * stride, 0);
+            for padded in buffer.chunks_exact_mut(stride) {
+                padded[..prefix.len()].copy_from_slice(prefix);
+            }
+        }
         for (padded, message) in buffer.chunks_exact_mut(stride).zip(messages) {
-            padded[..prefix.len()].copy_from_slice(prefix);
             padded[prefix.len()..][..message.len()].copy_from_slice(message);
         }
         V::call_outlined(
@@ -58,30 +63,31 @@ fn hash_chunks<V: Vector>(
     digests: &mut [[u8; 32]],
 ) {
     let block_count = blocks.len() / (2 * V::LANE_COUNT);
-    let last_blocks = lengths.map(|length| length.saturating_sub(1) / BLOCK_BYTES);
+    let lengths = lengths.map(|length| length as u32);
+    let last_blocks = lengths.map(|length| length.saturating_sub(1) / BLOCK_BYTES as u32);
     let mut initial = [V::splat(0); 8];
     for (vector, word) in initial.iter_mut().zip(IV) {
         *vector = V::splat(u64::from(word) << 32 | u64::from(word));
     }
     let mut chaining = initial;
-    for block in 0..block_count {
-        // The first word of a row is the block's length, and the second its flags.
-        let mut parameters = [[0; 32]; MAX_MESSAGE_COUNT];
-        for (index, row) in parameters.iter_mut().enumerate() {
-            row[0] = lengths[index]
-                .saturating_sub(block * BLOCK_BYTES)
-                .min(BLOCK_BYTES) as u8;
-            row[4] = u8::from(block == 0) * CHUNK_START
-                + u8::from(block == last_blocks[index]) * CHUNK_END_AND_ROOT;
+    for block in 0..block_count as u32 {
+        let (mut block_lengths, mut flags) = ([0; MAX_MESSAGE_COUNT], [0; MAX_MESSAGE_COUNT]);
+        for index in 0..MAX_MESSAGE_COUNT {
+            let length = lengths[index].saturating_sub(block * BLOCK_BYTES as u32);
+            block_lengths[index] = length.min(BLOCK_BYTES as u32);
+            flags[index] = u32::from(block == 0) * CHUNK_START
+                + u32::from(block == last_blocks[index]) * CHUNK_END_AND_ROOT;
         }
         let mut message = [V::splat(0); 16];
         for (row, words) in message.as_chunks_mut().0.iter_mut().enumerate() {
-            *words = load_words(|index| &blocks[index * block_count + block].as_chunks().0[row]);
+            *words = load_words(|index| {
+                &blocks[index * block_count + block as usize].as_chunks().0[row]
+            });
         }
         let mut state = [V::splat(0); 16];
         state[..8].copy_from_slice(&chaining);
         state[8..12].copy_from_slice(&initial[..4]);
-        [state[14], state[15], ..] = load_words(|index| &parameters[index]);
+        (state[14], state[15]) = (join_halves(&block_lengths), join_halves(&flags));
         chaining = compress_block(state, message);
         if last_blocks[..digests.len()].contains(&block) {
             store_words(
@@ -95,6 +101,13 @@ fn hash_chunks<V: Vector>(
             );
         }
     }
+}
+
+/// Loads one word per message.
+#[inline(always)]
+fn join_halves<V: Vector>(words: &[u32; MAX_MESSAGE_COUNT]) -> V {
+    let (low, high) = words[..2 * V::LANE_COUNT].split_at(V::LANE_COUNT);
+    V::widen_lanes(low).or(V::widen_lanes(high).shift_left(32))
 }
 
 /// Transposes each 2 x 2 matrix of halves.

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use aws_lc_rs::aead::{Aad, LessSafeKey, Nonce};
-use bytes::Buf;
+use bytes::{Buf, BufMut};
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -248,8 +248,8 @@ impl RecordReader for EncryptedHalf<BufReader<OwnedReadHalf>> {
                     "record of {length} bytes exceeds the limit of {MAX_RECORD_BYTES} bytes"
                 )));
             }
-            let mut record = vec![0; length];
-            tokio::time::timeout(RECORD_TIMEOUT, self.socket.read_exact(&mut record)).await??;
+            let read = read_bytes(&mut self.socket, length);
+            let mut record = tokio::time::timeout(RECORD_TIMEOUT, read).await??;
             let nonce = self.take_nonce();
             let plaintext = self.key.open_in_place(nonce, Aad::empty(), &mut record);
             let plaintext =
@@ -260,6 +260,17 @@ impl RecordReader for EncryptedHalf<BufReader<OwnedReadHalf>> {
         }
         .boxed()
     }
+}
+
+/// Like `read_exact`, into a buffer that is not zeroed first.
+async fn read_bytes(socket: &mut BufReader<OwnedReadHalf>, length: usize) -> io::Result<Vec<u8>> {
+    let mut buffer = Vec::with_capacity(length).limit(length);
+    while buffer.has_remaining_mut() {
+        if socket.read_buf(&mut buffer).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+    }
+    Ok(buffer.into_inner())
 }
 
 impl RecordWriter for EncryptedHalf<OwnedWriteHalf> {
