@@ -26,8 +26,8 @@ pub(crate) const BASE_POINT: Row = {
     bytes
 };
 
-/// 6 MiB, which holds the points of a verifier's largest job.
-const MAX_KEPT_POINT_COUNT: usize = 3 << 14;
+/// 10 MiB, which holds the points of a verifier's largest job.
+const MAX_KEPT_POINT_COUNT: usize = 5 << 14;
 
 thread_local! {
     /// A check overwrites each point that it uses. Initializing them first took 2% of its time.
@@ -74,7 +74,9 @@ pub(crate) fn verify_batch<F: Field<Vector: Vector>>(
     let multipliers = Multipliers::new(short_windows, &scalars, &weight_words);
     let mut buffer = POINT_BUFFER.take();
     let term_count = multipliers.count_terms();
-    buffer.resize(buffer.len().max(term_count + 1), StoredAddend::IDENTITY);
+    if buffer.len() <= term_count {
+        buffer = vec![StoredAddend::IDENTITY; term_count + 1];
+    }
     buffer[term_count] = StoredAddend::IDENTITY;
     let points = &mut buffer[..=term_count];
     let (key_points, commitment_points) = points.split_at_mut(keys.len());

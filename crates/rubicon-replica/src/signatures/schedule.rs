@@ -17,11 +17,11 @@ use crate::batch::Batch;
 /// After the tick, jobs of this many externals spread the work over all threads.
 pub(super) const MIN_JOB_LENGTH: usize = 1024;
 /// A job takes batches until it has this many externals. More would gain nothing.
-pub(super) const MAX_JOB_LENGTH: usize = 16_384;
+pub(super) const MAX_JOB_LENGTH: usize = 32_768;
 /// A vote waits for the background jobs that have taken its batches, and they keep their low priority.
 const MAX_LATE_BACKGROUND_JOB_LENGTH: usize = 4096;
-/// With AVX-512, a job then runs for about a tenth of the slack, and with AVX2 for a quarter.
-const EXTERNALS_PER_SLACK_MS: usize = 80;
+/// With AVX-512, a job then runs for about an eighth of the slack, and with AVX2 for a third.
+const EXTERNALS_PER_SLACK_MS: usize = 128;
 /// A batch waits for others for at most its slack divided by this.
 const WAIT_DIVISOR: u64 = 4;
 

@@ -122,7 +122,7 @@ fn batch_is_taken_by_one_job_and_a_freed_one_by_none() {
 #[test]
 fn early_batches_wait_for_a_large_job_but_only_for_a_part_of_their_slack() {
     let mut schedule = TestSchedule::new(4, Priority::Background);
-    let _batches = push_batches(&mut schedule, 320, 33);
+    let _batches = push_batches(&mut schedule, 320, MAX_JOB_LENGTH / 512 + 1);
     assert_eq!(start_jobs(&mut schedule, START_MS), [MAX_JOB_LENGTH]);
     schedule.finish_job();
     assert_eq!(
@@ -155,7 +155,7 @@ fn backlog_that_reaches_its_tick_is_taken_in_short_background_jobs() {
         (Priority::Critical, MAX_JOB_LENGTH),
     ] {
         let mut schedule = TestSchedule::new(1, priority);
-        let _batches = push_batches(&mut schedule, 320, 40);
+        let _batches = push_batches(&mut schedule, 320, 80);
         assert_eq!(start_jobs(&mut schedule, START_MS + 310)[0], expected);
     }
 }
