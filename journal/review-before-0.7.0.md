@@ -46,3 +46,10 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | fac434a6 | The audit's root covers the same fields as before. The point sums derive only test addresses |
 | 1d25c8f7 | No digit exceeds its window's buckets, the top window's included. Every bucket is written in each round. The interval proof covers the new formulas |
 | d0fef6af | A retried refund is checked again before a new signature |
+| 4886f58b | A chunk's updates and creations apply in the records' order across chunk boundaries. The converted state is used only after the old root has matched |
+| a3cf6f5b | No reader of the released state assumes one, and the state is saved up to its final height before the release |
+| bb54ddd5 | For an isolated owner, a defect of the kernel can only reject a block |
+| 6775a832 | One thread and several give the same edge counts and creations. A trusted sender index is one whose address the directory returned for that payment |
+| 88ab4e9e | An express batch has no sender of a running check, and passes no ready payment of its counter, nor a restored one |
+| c5dd1a40 | With stepped clocks, the checker lets the unsigned `certified_at_ms` follow an answer by 100 ms more. The comparison of master heights is unchanged, so an early `settled` is still found |
+| Optimistic proposals | `Verification` waits until each optimistic block is stored, and a leader selects from the same event. Only a committee of all validators qualifies. Ancestors and repeated proposals are notarized, and no rule reads the unverified `signers` |
