@@ -154,6 +154,7 @@ def parse_arguments() -> argparse.Namespace:
     upgrade.add_argument("--old-binary", type=resolve_path, required=True, help="of 0.6.0")
     for command in (local, upgrade):
         command.add_argument("--seed", type=int, required=True)
+        command.add_argument("--large-state", action="store_true", help="100,000 accounts a shard")
     local.add_argument("--duration-s", type=int, default=120)
     local.add_argument("--rate", type=int, default=500, help="background payments per second")
     local.add_argument("--burst-rate", type=int, default=0, help="the same in overload bursts")
@@ -164,7 +165,6 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--revisions-at-s", type=float, nargs="+", default=[], help="change the fee")
     local.add_argument("--member-changes", action="store_true", help="one in each round of faults")
     local.add_argument("--sites", action="store_true", help="five, which fail one at a time")
-    local.add_argument("--large-state", action="store_true", help="two shards of 100,000 accounts")
     local.set_defaults(extended_traffic=True, gateway_count=2)
     for command in (local, short, rehearse, upgrade):
         command.add_argument("--port", type=int, default=13700, help="the first of 600 on loopback")
@@ -194,7 +194,7 @@ def run_command(arguments: argparse.Namespace) -> bool:
             return check_alterations(record_directory)
         case "upgrade":
             binaries = arguments.old_binary, arguments.binary
-            parameters = replace(SHORT_RUN, seed=arguments.seed)
+            parameters = replace(SHORT_RUN, seed=arguments.seed, large_state=arguments.large_state)
             report = UpgradeCheck(binaries, directory, parameters, arguments.port).run_check()
         case "logs":
             report = Report()
