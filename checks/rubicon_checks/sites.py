@@ -33,9 +33,8 @@ class SiteFaultInjector:
 
     @contextmanager
     def fail_site(self, site: str, action: str) -> Iterator[None]:
-        # A client of a paused gateway would only wait for its own timeout.
-        nodes = [node for node in self.nodes if node.site == site]
-        nodes = [node for node in nodes if node.role != "gateway" or action in ("kill", "wipe")]
+        # The gRPC clients stay with one gateway, and the others would only wait for a timeout.
+        nodes = [node for node in self.nodes if node.site == site and node.role != "gateway"]
 
         def set_failed(node: Node, is_failed: bool) -> None:
             if action == "partition" and node.is_replica:
