@@ -14,9 +14,10 @@ use rubicon_types::{
 use crate::{
     History, IndexerError,
     error::Result,
+    export_source::ExportSource,
     inbound::{Inbound, limit_caches},
     rows::BlockHead,
-    source::{LoadedBlock, find_parent},
+    source::{BlockSource, find_parent},
 };
 
 /// The inbound segments that one export keeps between two blocks.
@@ -49,7 +50,7 @@ pub(crate) async fn read_master_bytes(history: &History, height: u64) -> Result<
 
 /// The state of one `ExportBlocks` stream.
 pub(crate) struct Export {
-    history: History,
+    source: ExportSource,
     shard: ShardId,
     heights: RangeInclusive<u64>,
     is_header_only: bool,
@@ -61,13 +62,13 @@ pub(crate) struct Export {
 
 impl Export {
     pub fn new(
-        history: History,
+        source: ExportSource,
         shard: ShardId,
         heights: RangeInclusive<u64>,
         is_header_only: bool,
     ) -> Self {
         Self {
-            history,
+            source,
             shard,
             heights,
             is_header_only,
@@ -115,9 +116,9 @@ impl Export {
 
     /// Searches the archive for the first block, and reads on from there for the later ones.
     async fn find_header(&self, height: u64) -> Result<Option<(Arc<ArchivedMasterBlock>, usize)>> {
-        let reader = self.history.reader();
+        let reader = self.source.reader();
         if self.master.is_none() {
-            return Ok(reader.find_header(self.shard, height).await?);
+            return Ok(self.source.find_header(self.shard, height).await?);
         }
         let mut next = self.master.clone();
         while let Some(master) = next {
@@ -134,14 +135,14 @@ impl Export {
     }
 
     async fn trace_block(&mut self, header: &Header) -> Result<Option<Bytes>> {
-        let Some(block) = LoadedBlock::load(&self.history, header).await else {
+        let Some(block) = self.source.load_block(header).await? else {
             return Ok(None);
         };
         let head = block.to_head();
-        let parent = find_parent(&self.history, header, self.previous.replace(head.clone())).await;
+        let parent = find_parent(&self.source, header, self.previous.replace(head.clone())).await;
         let trace = self
             .inbound
-            .trace_block(&self.history, parent.as_ref(), &block)
+            .trace_block(&self.source, parent.as_ref(), &block)
             .await?;
         let trace = trace.filter(|trace| !block.is_imported() || self.has_verified_inbound(trace));
         self.inbound.release_segments(&head);

@@ -24,6 +24,7 @@ use crate::{
     database::{Database, report_rebuild},
     dropped::{count_dropped_files, save_dropped_payments, save_replaced_payments},
     error::Result,
+    export_source::ExportSource,
     follower::{Exit, PartitionPolicy, follow_chain},
     fork::ForkGuard,
     gaps::{count_incomplete_heights, wait_for_restored_block},
@@ -70,6 +71,7 @@ pub(crate) struct IndexerState {
     pub history: History,
     pub forks: ForkGuard,
     pub limits: Limits,
+    pub export_source: ExportSource,
     database: watch::Sender<Arc<Database>>,
     _lock: DirectoryLock,
 }
@@ -108,6 +110,7 @@ impl Indexer {
             forks: ForkGuard::open(&config.data_directory, &history, &database.get_tip())?,
             database: watch::Sender::new(Arc::new(database)),
             limits: Limits::default(),
+            export_source: ExportSource::new(history.clone()),
             config,
             history,
             _lock: lock,

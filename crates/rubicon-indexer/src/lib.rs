@@ -28,6 +28,7 @@ mod dropped;
 mod error;
 mod evidence;
 mod export;
+mod export_source;
 mod follower;
 mod fork;
 mod gaps;

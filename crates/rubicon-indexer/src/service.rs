@@ -390,7 +390,12 @@ impl Rubicon for Indexer {
             tip.check_lag(self.get_time_ms())?;
         }
         let heights = request.from_height.max(1)..=end_height.min(to_height);
-        let export = Export::new(self.0.history.clone(), shard, heights, request.headers_only);
+        let export = Export::new(
+            self.0.export_source.clone(),
+            shard,
+            heights,
+            request.headers_only,
+        );
         let permit = self.0.limits.exports.acquire_subscription()?;
         let state = (self.clone(), export);
         let blocks = stream::try_unfold(state, move |(indexer, mut export)| async move {

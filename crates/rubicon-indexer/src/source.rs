@@ -16,6 +16,9 @@ use crate::{
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// A master block, and the index of one of its headers.
+pub(crate) type ListedHeader = (Arc<ArchivedMasterBlock>, usize);
+
 /// Supplies the inputs of a trace. A block is `None` if it is lost.
 pub(crate) trait BlockSource: Sync {
     fn reader(&self) -> &ArchiveReader;
@@ -27,6 +30,14 @@ pub(crate) trait BlockSource: Sync {
         &self,
         header: &Header,
     ) -> impl Future<Output = Result<Option<LoadedBlock>>> + Send;
+    /// The archived master block that lists block `height` of `shard`, and that header's index.
+    fn find_header(
+        &self,
+        shard: ShardId,
+        height: u64,
+    ) -> impl Future<Output = rubicon_archive::Result<Option<ListedHeader>>> + Send {
+        self.reader().find_header(shard, height)
+    }
     /// The cached master state, whose revisions may be incomplete.
     fn get_revision_state(&self) -> Option<Arc<StateSummary>>;
     /// A master state that lists every revision up to `min_height`.
@@ -142,7 +153,7 @@ impl LoadedMasterBlock {
 
 /// The parent of the block with `header`: `previous` if that is it, or else from the archive.
 pub(crate) async fn find_parent(
-    history: &History,
+    source: &impl BlockSource,
     header: &Header,
     previous: Option<Arc<BlockHead>>,
 ) -> Option<Arc<BlockHead>> {
@@ -155,15 +166,14 @@ pub(crate) async fn find_parent(
     }
     if height == 0 {
         return Some(BlockHead::from_genesis(
-            history.reader().genesis(),
+            source.reader().genesis(),
             header.shard,
         ));
     }
-    let (master, index) =
-        retry_archive(|| history.reader().find_header(header.shard, height)).await?;
+    let (master, index) = retry_archive(|| source.find_header(header.shard, height)).await?;
     Some(
-        LoadedBlock::load(history, &master.headers[index])
-            .await?
+        (source.load_block(&master.headers[index]).await)
+            .ok()??
             .to_head(),
     )
 }

@@ -422,3 +422,35 @@ async fn lagging_indexer_with_a_gap_does_not_call_a_later_payment_pruned() {
     let result = running.indexer.get_trace(request).await;
     assert_eq!(result.unwrap_err().code(), Code::Unavailable);
 }
+
+/// A feed exports one block at a time, and the indexer starts each search at the last one's master block.
+#[tokio::test]
+async fn single_blocks_in_any_order_equal_those_of_one_export() {
+    let mut chain = MockChain::start().await;
+    for _ in 0..20 {
+        chain.submit_payment(0, create_transfers(&[(1, 10), (2, 20), (3, 30)]));
+        chain.run_ticks(3);
+    }
+    chain.cluster.archive_and_prune().await;
+    let directory = tempdir().unwrap();
+    let config = chain.cluster.create_config(directory.path());
+    let (_running, client) = chain.cluster.connect_indexer(config).await;
+    let export_range = async |shard, from_height, to_height| {
+        let blocks = client.export_blocks(ExportBlocksRequest {
+            shard,
+            from_height,
+            to_height: Some(to_height),
+            ..ExportBlocksRequest::default()
+        });
+        futures::TryStreamExt::try_collect::<Vec<_>>(blocks.into_stream())
+            .await
+            .unwrap()
+    };
+    for shard in 0..SHARD_COUNT.into() {
+        let expected = export_range(shard, 1, 56).await;
+        for height in [2, 1, 3, 20, 19, 56, 55, 5, 36, 36] {
+            let blocks = export_range(shard, height, height).await;
+            assert_eq!(blocks, [expected[height as usize - 1].clone()]);
+        }
+    }
+}
