@@ -225,14 +225,18 @@ fn split_balances(balances: Vec<(Address, u64)>) -> BalanceChunks {
     }))
 }
 
-/// The balances in `reader`, if it starts as the opening state with `header`.
-fn read_opening_balances(mut reader: OpeningStateReader, header: &Header) -> Option<BalanceChunks> {
+/// The balances in the file that `open` reads, if it starts as the opening state with `header`.
+fn read_opening_balances(
+    open: impl Fn() -> Option<OpeningStateReader>,
+    header: &Header,
+) -> Option<BalanceChunks> {
     if header.format.is_old() {
-        let mut bytes = Vec::new();
-        reader.read_to_end(&mut bytes).ok()?;
-        return legacy::decode_balances(&bytes, header).map(split_balances);
+        // Only the last chunk of an old state verifies the others, so it is read twice.
+        (legacy::read_balances(open()?, header)?.all(|chunk| chunk.is_ok())).then_some(())?;
+        let chunks = legacy::read_balances(open()?, header)?;
+        return Some(Box::new(chunks.map(|chunk| Ok(chunk?))));
     }
-    let chunks = open_opening_state(reader, header).ok()?;
+    let chunks = open_opening_state(open()?, header).ok()?;
     let manifest = chunks.manifest().clone();
     Some(decode_balances(manifest, chunks.map(|chunk| Ok(chunk?.1))))
 }
@@ -260,9 +264,7 @@ pub(crate) async fn write_opening_anchors(
             load_opening_state.clone(),
         );
         let expected = header.clone();
-        let open = database.run_job(move |_| {
-            Ok(load(shard).and_then(|reader| read_opening_balances(reader, &expected)))
-        });
+        let open = database.run_job(move |_| Ok(read_opening_balances(|| load(shard), &expected)));
         if let Some(chunks) = open.await? {
             write_anchor(database, &header, chunks, Checkpointer::Anchor).await?;
         }

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 pub(crate) use migration::{HISTORY_DIRECTORY, migrate_history};
-use rubicon_archive::ArchiveError;
+use rubicon_archive::{ArchiveError, OpeningStateReader};
 use rubicon_ledger::SignedPayment;
 use rubicon_legacy::{
     self as legacy, PlanError,
@@ -156,10 +156,15 @@ pub(crate) fn build_outcome_tree(header: &Header, leaves: &mut [OutcomeLeaf]) ->
     merkle::Tree::new(proof::hash_leaves(&header, &old_leaves))
 }
 
-/// Each account's balance, if the old `snapshot` is the state after the block with `header`.
-pub(crate) fn decode_balances(snapshot: &[u8], header: &Header) -> Option<Vec<(Address, u64)>> {
-    let state = legacy::read_final_state(&Payments, snapshot, []).ok()?;
-    (state.header.hash() == header.hash()).then(|| list_balances(state))
+/// The balances of the old `snapshot`, if it starts with `header`. They are verified only if no chunk is an error.
+pub(crate) fn read_balances(
+    snapshot: OpeningStateReader,
+    header: &Header,
+) -> Option<impl Iterator<Item = Result<Vec<(Address, u64)>, DecodeError>> + use<>> {
+    let mut reader = legacy::StateReader::new(&Payments, snapshot).ok()?;
+    (reader.header().hash() == header.hash()).then_some(())?;
+    let chunks = std::iter::from_fn(move || reader.read_chunk().transpose());
+    Some(chunks.map(|chunk| chunk.map(list_balances)))
 }
 
 /// Each account's balance after the block with the old and final `header`, if the archive determines that.
@@ -167,10 +172,11 @@ pub(crate) async fn restore_balances(
     reader: &ArchiveReader,
     header: &Header,
 ) -> rubicon_archive::Result<Option<Vec<(Address, u64)>>> {
-    Ok((reader.restore_old_state(&Payments, header).await?).map(list_balances))
+    Ok((reader.restore_old_state(&Payments, header).await?)
+        .map(|state| list_balances(state.accounts)))
 }
 
-fn list_balances(state: legacy::State<Account>) -> Vec<(Address, u64)> {
-    let accounts = state.accounts.into_iter();
+fn list_balances(accounts: Vec<(Address, Account)>) -> Vec<(Address, u64)> {
+    let accounts = accounts.into_iter();
     (accounts.map(|(address, account)| (address, account.balance))).collect()
 }
