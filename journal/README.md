@@ -183,6 +183,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [CI time](ci-time.md) | What made a run from a fresh clone slow |
 | [Load generator](load-generator.md) | The generator's own cost |
 | [Time table](time-table.md) | How servers and the bench find the slow step of a tick |
+| [A billion accounts](a-billion-accounts.md) | The run on separate machines, the pacing of snapshots, cold addresses and the upgrade's memory |
 | [Test accounts on demand](test-accounts-on-demand.md) | Genesis and generators for a billion accounts |
 | [Local clusters](local-clusters.md) | Ports, child processes and genesis size |
 
