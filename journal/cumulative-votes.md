@@ -71,7 +71,7 @@ The scenarios in `lateness.rs` run in simulated time, with a capacity of 675 pay
 The larger burst for every source, flooding or not, lowered the throughput beside a flood from 545 to 577 payments/s to 507 to 534, in five seeds. Half a tick did not end the refusals.
 Keeping the block size after an abandonment during a stall gained nothing, and was reverted.
 
-A pause of every validator for 3 s at 80% leaves 2.4 s of work, and grants of 95% need 16 s for that. So it clears in about 16 s, not 15. A stall of consensus alone clears within 15 s, because shards go on for four blocks.
+A pause of every validator for 3 s at 80% leaves 2.4 s of work, and grants of 95% need 16 s for that. So it clears in about 16 s. After 15 s a debit is already final within two ticks, which the test requires; after 14 s it takes 1,210 ms. Higher grants were not needed for that. A stall of consensus alone clears within 15 s, because shards go on for four blocks.
 
 A leader no longer waits for a shard that has missed a tick, unless its owner has sent a newer header. With three of eight shards lost, the second tick's block comes after 20 ms instead of 200.
 

@@ -24,4 +24,4 @@ abandoned batches stay in its send queue for up to 10 s. The smallest window, 27
 **A test that passed by luck.** The passing test allowed 10 s for the return, which held for one seed of six, and an unrelated new message ended that. The others need about 25 s, during half of which
 nothing from either owner arrives. It now allows 40 s: all six seeds pass, and none does without the slow start. `overloaded_links_of_the_owners_carry_payments_again_within_ten_seconds` keeps the
 old bound as an expected failure. A standby that also starts slowly might remove those terms, but would slow every failover, and was not tried.
-The repeated attempts also starve a returning verifier's catch-up on a slow link (`needed_verifier_catches_up_over_a_slow_link`).
+The repeated attempts also starved a returning verifier's [catch-up on a slow link](history-3-sequential-catch-up.md).

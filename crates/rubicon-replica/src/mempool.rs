@@ -135,6 +135,9 @@ impl<A: Application> SharedMempool<A> {
             externals.map(|external| (external.clone(), measure_external(external))),
         );
         let is_master_live = !is_stalled(now, shard.process.master.get_state().time_ms);
+        if is_timeout {
+            mempool.window.record_timeout();
+        }
         mempool.window.abandon_blocks(is_timeout && is_master_live);
     }
 

@@ -81,10 +81,9 @@ fn stall_of_master_consensus_at_80_percent_clears_within_15_s() {
     });
 }
 
-/// No work is done meanwhile, and grants of 95% need 16 s for the payments of 3 s.
 #[test]
-fn pause_of_every_validator_at_80_percent_clears_within_20_s() {
-    check_stall(20_000, async |cluster| {
+fn pause_of_every_validator_at_80_percent_clears_within_15_s() {
+    check_stall(15_000, async |cluster| {
         let validators = cluster.chain.list_verifiers(SOURCE);
         cluster.inject_fault(&validators, Fault::Pause, 3_000).await;
     });

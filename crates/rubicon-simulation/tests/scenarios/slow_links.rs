@@ -303,3 +303,45 @@ fn limit_links_of_distant_verifiers(seed: u64) {
         (cluster.wait_until("the backlog is executed", 8_000, has_caught_up)).await;
     });
 }
+
+#[test]
+fn needed_verifier_catches_up_over_a_slow_link() {
+    std::thread::scope(|scope| {
+        for seed in 1..=4 {
+            scope.spawn(move || restart_needed_verifier_behind_a_slow_link(seed));
+        }
+    });
+}
+
+fn restart_needed_verifier_behind_a_slow_link(seed: u64) {
+    const DOWN_MS: u64 = 27_000;
+    run_scenario(seed, ChainParameters::default(), async |cluster| {
+        cluster.wait_for_blocks(1, 10_000).await;
+        crate::indexed_batches::refuse_indexed_batches(cluster);
+        warm_up(cluster, create_heavy_traffic()).await;
+        let verifiers = cluster.chain.list_verifiers(SOURCE);
+        let first_bytes = cluster.fabric.get_received_bytes(verifiers[0]);
+        cluster.sleep_ms(3_000).await;
+        // Three times the steady traffic, so the missed blocks need half of `DOWN_MS` beside it.
+        let bytes_per_s = cluster.fabric.get_received_bytes(verifiers[0]) - first_bytes;
+        cluster.kill_node(verifiers[0]);
+        cluster.sleep_ms(DOWN_MS).await;
+        cluster.kill_node(verifiers[1]);
+        (cluster.fabric).set_downlink_rate(verifiers[0], Some(bytes_per_s));
+        cluster.start_node(verifiers[0]);
+        let timeout_ms = DOWN_MS + 5_000;
+        assert!(
+            crate::known_issues::shard_resumes_within(cluster, timeout_ms).await,
+            "behind a slow link, a needed verifier stalls its shard for over {timeout_ms} ms"
+        );
+        // The shard is offered 1,000 payments in this time.
+        let first_count = count_payments(cluster);
+        cluster.sleep_ms(40_000).await;
+        let count = count_payments(cluster) - first_count;
+        assert!(
+            count >= 250,
+            "the backlog stalls the shard again: {count} payments in 40 s"
+        );
+        cluster.fabric.set_downlink_rate(verifiers[0], None);
+    });
+}

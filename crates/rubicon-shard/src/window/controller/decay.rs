@@ -45,6 +45,8 @@ pub(super) struct Decay {
     last_latency_ms: u64,
     /// The work of the first block that has timed out since the last certificate.
     timed_out_work: Option<u64>,
+    /// The number of timeouts since then, whether or not the master chain was live.
+    timeout_count: u32,
     /// The limit on a block's externals during a slow start, and its remaining blocks.
     slow_start: Option<(u64, u64)>,
     /// The work and the vote time of the last few certified blocks.
@@ -63,6 +65,7 @@ impl Default for Decay {
             last_certified_at_ms: 0,
             last_latency_ms: 0,
             timed_out_work: None,
+            timeout_count: 0,
             slow_start: None,
             recent_votes: VecDeque::new(),
             fixed_vote_time_ms: 0,
@@ -134,7 +137,7 @@ impl Decay {
         else {
             return false;
         };
-        self.timed_out_work = None;
+        (self.timed_out_work, self.timeout_count) = (None, 0);
         let latency_ms = stored_at_ms.saturating_sub(chain_time_ms);
         // One late block is not a trend, and neither are the blocks that catch up after it.
         let is_falling_behind =
@@ -193,6 +196,21 @@ impl Decay {
         }
         self.recent_votes.push_front((work, vote_time_ms));
         self.recent_votes.truncate(COMPARED_BLOCK_COUNT);
+    }
+
+    /// Starts slowly if the oldest pending block is not the first to time out, and is larger than the last certified
+    /// ones. A verifier that both the shard and the master chain need may be behind a slow link,
+    /// which each further attempt would fill with the whole backlog.
+    pub fn record_timeout(&mut self) {
+        self.timeout_count += 1;
+        if self.timeout_count > 1
+            && let Some(oldest) = self.pending.front()
+            && let Some(certified_work) = self.recent_votes.iter().map(|&(work, _)| work).max()
+            && oldest.work > certified_work
+        {
+            let work = certified_work.max(oldest.work / SLOW_START_DIVISOR);
+            self.slow_start = Some((work, SLOW_START_BLOCK_COUNT));
+        }
     }
 
     /// Forgets the pending blocks. If `is_master_live`, it halves the oldest one's work, and returns true.

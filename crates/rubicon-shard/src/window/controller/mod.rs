@@ -249,6 +249,11 @@ impl Window {
         }
     }
 
+    /// Records that the oldest block without a certificate has timed out. Call it before [`Self::abandon_blocks`].
+    pub fn record_timeout(&mut self) {
+        self.decay.record_timeout();
+    }
+
     /// Records that the blocks without a certificate were abandoned. If `is_master_live`, the
     /// validators were running, so the oldest block may have been too large for them.
     pub fn abandon_blocks(&mut self, is_master_live: bool) {

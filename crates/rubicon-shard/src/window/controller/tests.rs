@@ -248,3 +248,20 @@ fn retries_halve_the_inbound_budget_only_while_the_master_chain_runs() {
         assert_eq!(owner.0.get_inbound_budget(), expected);
     }
 }
+
+#[test]
+fn second_timeout_of_a_backlog_limits_the_next_attempt_to_the_last_certified_size() {
+    const STEADY_WORK: u64 = GRANTED_WORK / 8;
+    for (offered_work, expected) in [(GRANTED_WORK, STEADY_WORK), (STEADY_WORK, GRANTED_WORK)] {
+        let mut owner = Owner::new(1);
+        owner.run_block(STEADY_WORK, 100);
+        for _ in 0..2 {
+            owner.0.saturated_external_work = None;
+            assert_eq!(owner.build_block(offered_work).0, offered_work);
+            owner.0.record_timeout();
+            owner.0.abandon_blocks(false);
+        }
+        owner.0.saturated_external_work = None;
+        assert_eq!(owner.build_block(GRANTED_WORK).0, expected);
+    }
+}

@@ -6,7 +6,6 @@ use rubicon_types::TICK_MS;
 use super::shard_resumes_within;
 use crate::{
     SOURCE,
-    slow_links::create_heavy_traffic,
     slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
 };
@@ -50,34 +49,6 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
             set_round_trip(cluster, 2);
         });
     }
-}
-
-/// history-3: the verifier catches up, but the owners then keep proposing more than its link carries.
-#[test]
-#[should_panic(expected = "behind a slow link, a needed verifier stalls its shard for over")]
-fn needed_verifier_catches_up_over_a_slow_link() {
-    const DOWN_MS: u64 = 27_000;
-    run_scenario(1, ChainParameters::default(), async |cluster| {
-        cluster.wait_for_blocks(1, 10_000).await;
-        crate::indexed_batches::refuse_indexed_batches(cluster);
-        warm_up(cluster, create_heavy_traffic()).await;
-        let verifiers = cluster.chain.list_verifiers(SOURCE);
-        let first_bytes = cluster.fabric.get_received_bytes(verifiers[0]);
-        cluster.sleep_ms(3_000).await;
-        // Three times the steady traffic, so the missed blocks need half of `DOWN_MS` beside it.
-        let bytes_per_s = cluster.fabric.get_received_bytes(verifiers[0]) - first_bytes;
-        cluster.kill_node(verifiers[0]);
-        cluster.sleep_ms(DOWN_MS).await;
-        cluster.kill_node(verifiers[1]);
-        (cluster.fabric).set_downlink_rate(verifiers[0], Some(bytes_per_s));
-        cluster.start_node(verifiers[0]);
-        let timeout_ms = DOWN_MS + 5_000;
-        assert!(
-            shard_resumes_within(cluster, timeout_ms).await,
-            "behind a slow link, a needed verifier stalls its shard for over {timeout_ms} ms"
-        );
-        cluster.fabric.set_downlink_rate(verifiers[0], None);
-    });
 }
 
 /// checks-1: syncs that are slower than a tick also delay each restart.
