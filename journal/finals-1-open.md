@@ -11,3 +11,6 @@ same peer for single blocks, before the replica turns to a snapshot.
 **Fix.** Not tried, because it was found after the last change of the code. One would bound `download_final_blocks` once a provider has answered that it lacks the block.
 
 **Test.** None. The simulation ran that fault with 3 seeds, 3 durations, 8 pairs of verifiers and with or without an overlap, and always resumed within 3.1 s. On real processes it needs network namespaces, and misses the bound in most rounds but not all.
+
+**Since then.** A download now ends once a quorum lacks the blocks and no other provider is connected, and nothing asks for single blocks. On real processes in three network namespaces, with that budget, 12 such moves at 1,200 and 6,000 payments/s
+resumed within 4.3 s. But each returning verifier still got its blocks from a peer and needed no snapshot, so those runs lack the trigger, and the issue stays listed.

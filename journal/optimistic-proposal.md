@@ -84,3 +84,9 @@ So a bare quorum of distant validators costs 40 to 60 ms more than it did, becau
 - A verifier dropped a block as soon as its owner sent another for that height. After the receipts, that alone would have failed a view.
 - **`slow_votes_do_not_shrink_the_window_below_a_light_load` failed with some changes of the messages.** An attempt timed out three ticks after its tick, although it had waited two for its `master_ref`. It then became final all the same,
   its owner lost three later blocks to it, and 974 payments were refused. The verifiers now have two ticks from that height's finality.
+
+## What stands in the way
+
+- **The owner's header is still a hop of the cycle.** A leader could use the header that it has built itself. But an owner with a stalled disk would then keep its shard, at half the cadence. Not built.
+- **A failback costs its shard a tick,** because the clients resend what the standby had pooled. With 10 validators on one machine, no payment of a returning site took over 2,315 ms. With 150 on separate machines, some took 3,759 ms, and the phase's p99 was 2,435.
+  The returned owners' first blocks were certified after up to 486 ms there, as were the first blocks of the load. That points to the slow start of their TCP connections, and not to the site's catch-up, so a later failback was not tried.
