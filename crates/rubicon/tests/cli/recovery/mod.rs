@@ -2,6 +2,7 @@
 //! keep running through each recovery.
 
 pub mod chain;
+mod delegation;
 mod drills;
 mod epochs;
 mod known_issues;

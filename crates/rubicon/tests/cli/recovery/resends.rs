@@ -86,7 +86,7 @@ pub fn drop_current_branch(chain: &Chain, payer: Account, payee: Account) {
     chain.start_all();
 }
 
-fn fetch_balance(chain: &Chain, account: Account) -> u64 {
+pub fn fetch_balance(chain: &Chain, account: Account) -> u64 {
     let state = parse_json(&chain.run_client(&format!("balance {} --json", account.address)));
     state["balance"].as_str().unwrap().parse::<u64>().unwrap()
 }
