@@ -4,7 +4,7 @@ use super::{EXPRESS_DIVISOR, FULL_BATCH_COUNT, Mempool};
 use crate::{
     context::Now,
     mempool::{
-        Candidate,
+        Batching, Candidate,
         flush::Step,
         queue::{Allowance, Selection},
     },
@@ -192,9 +192,9 @@ impl<X> Mempool<X> {
             }
             false => Selection::All,
         };
-        let candidates =
-            self.queue
-                .take_batch(max_batch.count, selection, allowance, now.monotonic_ms);
+        // A search for forgeries costs enough without smaller batches.
+        let max_cost = max_batch.count * Batching::Screened.get_cost();
+        let candidates = (self.queue).take_batch(max_cost, selection, allowance, now.monotonic_ms);
         self.unusable_space = candidates.is_empty().then_some(allowance.max_space);
         (!candidates.is_empty()).then_some(candidates)
     }

@@ -460,8 +460,9 @@ impl<X> Queue<X> {
         allowance: Allowance,
         now_ms: MonotonicMs,
     ) -> Vec<Candidate<X>> {
+        let max_count = (max_cost.min(self.totals.size.count)).min(allowance.paced_space.count);
         let mut batch = Batch {
-            candidates: Vec::with_capacity(max_cost.min(self.totals.size.count) as usize),
+            candidates: Vec::with_capacity(max_count as usize),
             cost: 0,
             remaining: allowance,
         };
