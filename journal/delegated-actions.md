@@ -71,9 +71,17 @@ A purchase gives the payer's account an extension and takes it away again. The s
 
 A hold's counter address without a hash would save about 3% of a step, and was not built.
 
+After the engine's next round, a plain payment took 530 ns and a step 2,000. No function had over 8% of the difference. Instructions under callgrind (1 shard, AVX2), and the time on a shared Zen 5:
+
+| Change | Plain payment: instructions | Step: instructions; ns |
+|---|---|---|
+| Before | 6,455 | 12,549; 2,000 |
+| Counters' addresses hashed in batches; one mask per 32 accounts, and a leaf's only extension inline; edits written in one pass; extended leaves hashed while they are cached | 6,413 | 11,101; 1,670 |
+| No `#[cold]` on the actions' code, which had optimized it for size | 6,431 | 10,885; within the noise |
+
 A batch first carried these payments uncompressed, about 460 bytes per purchase. Their rows now use the fields of a plain transfer.
 
 Before these changes, `rubicon bench` in a development build (4 shards, 4 validators) settled 10,000 purchases per second at a p99 of 0.98 s per authorization and 1.5 s per capture.
 The servers used 84.5 µs of CPU per step, and 61.5 µs per plain payment. At 20,000 purchases per second the p99 was 1.88 s, against 1.48 s for 40,000 plain payments.
 
-The target was half of the plain rate in purchases, so a step may cost no more than a plain payment. It is not met, and `workloads/cards.toml` has not run at full size.
+The target was half of the plain rate in purchases, so a step may cost no more than a plain payment. It is not met; see [hard traffic](hard-traffic.md).

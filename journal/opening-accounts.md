@@ -37,5 +37,18 @@ Opening still adds 1.1 µs, or 11 work units, to a credit that declares 29. But 
 | A header field, which lowers the next block's allowance | Binds a Byzantine owner, but that may already name `max_block_work` as its budget |
 | Count it after execution, in the replicas' meters and the owner's next budget | Chosen. No format changes |
 
-The first block of a burst exceeds its budget by up to 38%, and so can a Byzantine owner's blocks exceed `max_block_work`. The following budgets converge
-within three blocks. The goodput of all-new recipients at saturation has not been measured again.
+The first block of a burst exceeds its budget by up to 38% in these units, and the following budgets converge within three blocks. `max_block_work` is sized at 100 ns per unit, which a credit does not need:
+one that opens an account takes about 0.9 µs of its 2.9, or 1.7 if its block has an address off the curve. So the limit still bounds a block's time, and the planner does not count openings.
+
+## One test per block
+
+The symbol was still 62% of what new recipients added to a verifier, and their goodput was 0.77 of the ordinary one. `validator_loop 16 312000 new`, ns per payment on a shared Zen 5, where existing recipients take 530:
+
+| Method | ns |
+|---|---|
+| One symbol per address | 1,861; 1,838 |
+| Pornin's method, with 29 steps at a time on one-word approximations | 1,824, against 1,792 in that run. It shortens the dependency chain, but has as many instructions, which bind on a core with two busy threads. Removed |
+| **64 symbols per block, of the products of secret random subsets** | 1,276; 1,045 |
+
+A product of squares is a square, and one other factor makes each subset's product a non-square with a probability of 1/2. So a block with a bad address passes with 2^-64, as one with a bad signature does.
+Eight tables of 256 buckets give the 64 products in eight multiplications per address. If the test fails, each address is tested alone, as before, so a sender of bad addresses gains about a fifth over the old cost.

@@ -72,6 +72,5 @@ pub(crate) fn summarize_status(status: &ShardStatus) -> BlockSummary {
 pub(crate) fn list_leaves<A: Application>(
     source: &FinalBlock<A>,
 ) -> impl ExactSizeIterator<Item = (&ExternalOf<A>, OutcomeLeaf)> {
-    let externals = source.block.externals.iter().enumerate();
-    externals.map(|(index, payment)| (payment, source.block.get_outcome_leaf(index)))
+    (source.block.externals.iter()).zip(source.block.list_outcome_leaves())
 }

@@ -26,9 +26,7 @@ pub(crate) struct ProvableBlock {
 
 impl ProvableBlock {
     pub fn new<E: Executor>(evidence: HeaderEvidence, block: &Block<E>) -> Self {
-        let leaves: Vec<_> = (0..block.externals.len())
-            .map(|index| block.get_outcome_leaf(index))
-            .collect();
+        let leaves: Vec<_> = block.list_outcome_leaves().collect();
         Self {
             tree: build_outcome_tree(leaves.iter().copied()),
             evidence,

@@ -5,35 +5,97 @@
 
 use std::hint::select_unpredictable;
 
-use crypto_bigint::{Limb, U256};
+use rand::RngExt;
+
+/// Little-endian limbs of a number that need not be reduced.
+type Limbs = [u64; 4];
 
 /// 2^255 - 19.
-const MODULUS: [u64; 4] = [u64::MAX - 18, u64::MAX, u64::MAX, u64::MAX >> 1];
-/// Products are reduced modulo 2^256 minus this value, which is twice the modulus.
-const DOUBLE_MODULUS_OFFSET: Limb = Limb::from_u8(38);
+const MODULUS: Limbs = [u64::MAX - 18, u64::MAX, u64::MAX, u64::MAX >> 1];
+const ONE: Limbs = [1, 0, 0, 0];
+/// 2^256 modulo [`MODULUS`].
+const CARRY_VALUE: u64 = 38;
+/// With fewer encodings, the fixed cost of a batch exceeds that of single tests.
+const MIN_BATCH_LENGTH: usize = 192;
 
 /// Whether `encoding` decompresses under ZIP-215, which accepts any sign bit and an unreduced y.
 pub fn is_curve_point(encoding: &[u8; 32]) -> bool {
-    let multiply = |left: &U256, right: &U256| left.mul_mod_special(right, DOUBLE_MODULUS_OFFSET);
-    let subtract = |left: &U256, right: &U256| left.sub_mod_special(right, DOUBLE_MODULUS_OFFSET);
-    let mut y_bytes = *encoding;
-    y_bytes[31] &= 0x7f;
-    let y = U256::from_le_slice(&y_bytes);
-    let y_squared = multiply(&y, &y);
-    // With d = -121665 / 121666, this is the denominator times 121666², which is never zero.
-    let denominator = subtract(
-        &U256::from_u64(121_666 * 121_666),
-        &multiply(&y_squared, &U256::from_u64(121_665 * 121_666)),
-    );
-    let product = multiply(&subtract(&y_squared, &U256::ONE), &denominator).to_le_bytes();
-    let (limbs, _) = product.as_chunks();
-    is_square(std::array::from_fn(|index| {
-        u64::from_le_bytes(limbs[index])
-    }))
+    compute_jacobi_symbol(compute_radicand(encoding)) >= 0
 }
 
-/// Whether `value` is a square or zero modulo [`MODULUS`].
-fn is_square(value: [u64; 4]) -> bool {
+/// True shows that [`is_curve_point`] holds for all of `encodings`, at about a fifth of its cost. False shows
+/// nothing: it is also the result for a short list, and for one with y = 1 or y = -1.
+///
+/// It tests the products of 64 secret random subsets. If a value is no square, each product is one with a
+/// probability of 1/2, so a wrong result has 2^-64.
+pub fn are_curve_points<'a>(encodings: impl ExactSizeIterator<Item = &'a [u8; 32]>) -> bool {
+    if encodings.len() < MIN_BATCH_LENGTH {
+        return false;
+    }
+    // Each byte of a value's random word names one bucket, and so its membership in eight subsets.
+    let (mut tables, mut random) = (vec![[ONE; 256]; 8], rand::rng());
+    for encoding in encodings {
+        let value = compute_radicand(encoding);
+        for (buckets, byte) in tables.iter_mut().zip(random.random::<u64>().to_le_bytes()) {
+            let bucket = &mut buckets[usize::from(byte)];
+            *bucket = multiply_add(bucket, &value, [0; 4]);
+        }
+    }
+    tables.iter_mut().all(|buckets| {
+        (0..u8::BITS).rev().all(|bit| {
+            let (lower, upper) = buckets[..2 << bit].split_at_mut(1 << bit);
+            let mut product = ONE;
+            for (lower, upper) in lower.iter_mut().zip(upper) {
+                product = multiply_add(&product, upper, [0; 4]);
+                *lower = multiply_add(lower, upper, [0; 4]);
+            }
+            // A factor of zero would hide the others.
+            compute_jacobi_symbol(product) == 1
+        })
+    })
+}
+
+/// Returns x² times a square that is not zero.
+#[inline(always)]
+fn compute_radicand(encoding: &[u8; 32]) -> Limbs {
+    let mut y: Limbs =
+        std::array::from_fn(|index| u64::from_le_bytes(encoding.as_chunks().0[index]));
+    y[3] &= u64::MAX >> 1;
+    let negate = |value: u64| [MODULUS[0] - value, MODULUS[1], MODULUS[2], MODULUS[3]];
+    let numerator = multiply_add(&y, &y, negate(1));
+    // With d = -121665 / 121666, this is d y² + 1 times 121666², which is never zero.
+    let denominator = multiply_add(&numerator, &negate(121_665 * 121_666), [121_666, 0, 0, 0]);
+    multiply_add(&numerator, &denominator, [0; 4])
+}
+
+/// `left * right + addend`, modulo [`MODULUS`].
+#[inline(always)]
+fn multiply_add(left: &Limbs, right: &Limbs, addend: Limbs) -> Limbs {
+    let mut wide = [0; 8];
+    wide[..4].copy_from_slice(&addend);
+    for row in 0..4 {
+        let mut carry = 0;
+        for column in 0..4 {
+            let limb = &mut wide[row + column];
+            (*limb, carry) = left[row].carrying_mul_add(right[column], carry, *limb);
+        }
+        wide[row + 4] = carry;
+    }
+    let (mut result, mut carry) = ([0; 4], 0);
+    for index in 0..4 {
+        (result[index], carry) = wide[index + 4].carrying_mul_add(CARRY_VALUE, carry, wide[index]);
+    }
+    let (mut summand, mut has_carry) = (carry * CARRY_VALUE, false);
+    for limb in &mut result {
+        (*limb, has_carry) = limb.carrying_add(std::mem::take(&mut summand), has_carry);
+    }
+    // After a further carry, the result is below 38².
+    result[0] += u64::from(has_carry) * CARRY_VALUE;
+    result
+}
+
+/// 0 for a multiple of [`MODULUS`], 1 for another square modulo it, and otherwise -1.
+fn compute_jacobi_symbol(value: Limbs) -> i8 {
     let mut symbol = JacobiSymbol {
         a: value,
         b: MODULUS,
@@ -44,7 +106,7 @@ fn is_square(value: [u64; 4]) -> bool {
     symbol.reduce::<2>();
     symbol.reduce::<1>();
     // If `b`, the greatest common divisor, is not 1, then `value` is a multiple of the modulus.
-    symbol.b != [1, 0, 0, 0] || symbol.sign & 2 == 0
+    i8::from(symbol.b == ONE) * (1 - (symbol.sign & 2) as i8)
 }
 
 /// The symbol (a / b) for an odd `b`, negated if bit 1 of `sign` is set. Limbs are little-endian.
@@ -125,6 +187,23 @@ mod tests {
         }
     }
 
+    #[test]
+    fn batch_passes_only_if_all_are_points() {
+        let mut random = StdRng::seed_from_u64(3);
+        let (mut points, others): (Vec<_>, Vec<_>) =
+            ((0..600).map(|_| random.random::<[u8; 32]>())).partition(is_curve_point);
+        assert!(are_curve_points(points.iter()));
+        // Two values that are no squares have a square product.
+        for (index, other) in others.iter().enumerate().take(points.len()) {
+            let mut encodings = points.clone();
+            (encodings[index], encodings[index / 2]) = (*other, *other);
+            assert!(!are_curve_points(encodings.iter()), "index {index}");
+        }
+        let identity = EIGHT_TORSION[0].compress().0;
+        points.extend([others[0]; 1].into_iter().chain([identity; 20]));
+        assert!(!are_curve_points(points.iter()));
+    }
+
     /// A random value almost never has a zero limb, or the low limbs of the modulus.
     #[test]
     fn values_with_special_limbs_match_eulers_criterion() {
@@ -137,7 +216,13 @@ mod tests {
                 limbs[selection / 7usize.pow(index as u32) % 7]
             });
             let power = to_integer(value).modpow(&(&modulus >> 1), &modulus);
-            assert_eq!(is_square(value), power <= BigUint::from(1u8), "{value:x?}");
+            let expected = i8::try_from(power).unwrap_or(-1);
+            assert_eq!(compute_jacobi_symbol(value), expected, "{value:x?}");
+            for other in [value, [u64::MAX; 4]] {
+                let expected = to_integer(value) * to_integer(other) + to_integer(other);
+                let result = to_integer(multiply_add(&value, &other, other));
+                assert_eq!(result % &modulus, expected % &modulus, "{value:x?}");
+            }
         }
     }
 }

@@ -4,7 +4,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use rubicon_types::{
-    BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice,
+    Address, BounceList, Charge, Header, OutcomeLeaf, ProcessingPosition, QueueDiff, Slice,
     hash_outcome_leaves,
 };
 
@@ -105,7 +105,12 @@ impl<E: Executor> Block<E> {
     /// The leaf of the external at `index`, which must be in range.
     #[inline]
     pub fn get_outcome_leaf(&self, index: usize) -> OutcomeLeaf {
-        self.get_leaves().get_leaf(index)
+        self.get_leaves().get_leaf(index, None)
+    }
+
+    /// The leaves of all externals, in input order.
+    pub fn list_outcome_leaves(&self) -> impl ExactSizeIterator<Item = OutcomeLeaf> {
+        self.get_leaves().iter()
     }
 
     #[inline]
@@ -152,18 +157,26 @@ struct OutcomeLeaves<'a, E: Executor> {
     pub charges: &'a [Charge],
 }
 
-impl<E: Executor> OutcomeLeaves<'_, E> {
+impl<'a, E: Executor> OutcomeLeaves<'a, E> {
     #[inline(always)]
-    fn get_leaf(&self, index: usize) -> OutcomeLeaf {
+    fn get_leaf(&self, index: usize, sequence_owners: Option<&[Address]>) -> OutcomeLeaf {
         let external = &self.externals[index];
         OutcomeLeaf::new(
             E::get_id(external),
-            E::get_sequence_owner(external),
+            match sequence_owners {
+                Some(owners) => owners[index],
+                None => E::get_sequence_owner(external),
+            },
             E::get_sequence(external),
             self.lts[index],
             self.outcomes[index],
             self.charges[index],
         )
+    }
+
+    pub fn iter(self) -> impl ExactSizeIterator<Item = OutcomeLeaf> + use<'a, E> {
+        let owners = E::derive_sequence_owners(self.externals);
+        (0..self.externals.len()).map(move |index| self.get_leaf(index, owners.as_deref()))
     }
 }
 
@@ -200,9 +213,9 @@ impl ExternalsRecorder {
             lts: &results.external_lts[first_index..],
             charges: &results.charges[first_index..],
         };
-        let hashes = hash_outcome_leaves((0..externals.len()).map(|index| leaves.get_leaf(index)));
-        self.outcomes_hasher.add_leaves(hashes);
-        (self.diff).add_externals(executor, externals, leaves.outcomes, leaves.lts);
+        let (outcomes, lts) = (leaves.outcomes, leaves.lts);
+        (self.outcomes_hasher).add_leaves(hash_outcome_leaves(leaves.iter()));
+        (self.diff).add_externals(executor, externals, outcomes, lts);
         for external in externals {
             self.witness_hasher.write(E::get_witness(external));
         }

@@ -82,6 +82,11 @@ pub trait Executor: Send + Sync + 'static {
         Self::get_sender(external)
     }
 
+    /// [`get_sequence_owner`](Self::get_sequence_owner) of each of `_externals`, if that is faster together.
+    fn derive_sequence_owners(_externals: &[Self::External]) -> Option<Vec<Address>> {
+        None
+    }
+
     /// Whether an internal message with `_outcome` was returned to its sender. The header commits
     /// to the list of these messages.
     fn is_bounce(_outcome: u8) -> bool {
@@ -98,6 +103,12 @@ pub trait Executor: Send + Sync + 'static {
     /// it. The owner takes it out of the next block's inbound budget, and it changes no block's validity.
     fn declare_opening_work(&self) -> u64 {
         0
+    }
+
+    /// Tests at once the `_addresses` that a block's internal messages name and that have no account. Each
+    /// message then reads the result in [`SlotContext::has_checked_address`]. It may only save time.
+    fn check_new_addresses(&self, _addresses: &[&Address]) -> bool {
+        false
     }
 
     /// The most that messages add to a block for their declared work; see [`derive_size_bounds`]. The engine
@@ -135,6 +146,7 @@ pub(crate) struct BlockContext {
     pub parent_account_count: u64,
     pub parent_total_fees: u64,
     pub shard: ShardId,
+    pub has_checked_addresses: bool,
 }
 
 /// An executor's access to the account of the running slot.
@@ -193,6 +205,12 @@ impl<'a, A: AccountState> SlotContext<'a, A> {
     #[inline]
     pub fn epoch(&self) -> u32 {
         self.block.epoch
+    }
+
+    /// If the account does not exist: whether its address has passed [`Executor::check_new_addresses`].
+    #[inline]
+    pub fn has_checked_address(&self) -> bool {
+        self.block.has_checked_addresses
     }
 
     /// The number of accounts in the shard before the block.

@@ -37,6 +37,16 @@ pub(crate) fn prefetch_spare_capacity<T>(items: &[T]) {
     prefetch_line(end.wrapping_add(3 * LINE_BYTES));
 }
 
+/// Starts loading the cache line before that of `value`.
+#[inline]
+pub(crate) fn prefetch_preceding_line<T>(value: &T) {
+    prefetch_line(
+        std::ptr::from_ref(value)
+            .cast::<i8>()
+            .wrapping_sub(LINE_BYTES),
+    );
+}
+
 /// Starts loading the two cache lines at the start of `bytes`, which hold most of a message.
 #[inline]
 pub(crate) fn prefetch_start(bytes: &[u8]) {

@@ -185,6 +185,7 @@ pub(crate) fn validate_content<'a>(
     reader.read_bytes(count_optional_bytes(flags))?;
     let delegated_counter = validate_action(reader)?;
     if flags & HAS_NAMED_COUNTER != 0 || delegated_counter.is_some() {
+        std::hint::cold_path();
         validate_named_counter(delegated_counter.unwrap_or(Counter::Keys), flags, sequence)?;
     }
     match flags & HAS_SIGNERS {
@@ -193,7 +194,7 @@ pub(crate) fn validate_content<'a>(
     }
 }
 
-#[cold]
+#[inline(never)]
 fn validate_named_counter(counter: Counter, flags: u8, sequence: u64) -> Result<(), DecodeError> {
     let message = if flags & HAS_NAMED_COUNTER == 0 {
         format!(

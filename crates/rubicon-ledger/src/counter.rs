@@ -54,10 +54,34 @@ impl Counter {
     pub fn derive_address(self, account: Address) -> Address {
         match self {
             Self::Payments => account,
-            Self::Keys => hash_name(b"rubicon/key-sequence", &[], &account),
-            Self::Hold(id) => hash_name(b"rubicon/hold", &id.0, &account),
-            Self::Grant(id) => hash_name(b"rubicon/grant", &id.0, &account),
-            Self::Control => hash_name(b"rubicon/control", &[], &account),
+            Self::Keys | Self::Hold(_) | Self::Grant(_) | Self::Control => self.hash_name(&account),
+        }
+    }
+
+    #[inline(never)]
+    fn hash_name(self, account: &Address) -> Address {
+        let (name, length) = self.encode_name(account);
+        move_to_shard(Hash::of(&name[..length]), account)
+    }
+
+    /// What the address of a named counter hashes, padded, and its length.
+    #[inline(always)]
+    fn encode_name(self, account: &Address) -> ([u8; 80], usize) {
+        #[inline(always)]
+        fn join_parts(label: &[u8], id: &[u8], account: &Address) -> ([u8; 80], usize) {
+            let (mut name, mut length) = ([0; 80], 0);
+            for part in [label, id, &account.0] {
+                name[length..][..part.len()].copy_from_slice(part);
+                length += part.len();
+            }
+            (name, length)
+        }
+        match self {
+            Self::Payments => unreachable!("the counter of payments has the account's address"),
+            Self::Keys => join_parts(b"rubicon/key-sequence", &[], account),
+            Self::Hold(id) => join_parts(b"rubicon/hold", &id.0, account),
+            Self::Grant(id) => join_parts(b"rubicon/grant", &id.0, account),
+            Self::Control => join_parts(b"rubicon/control", &[], account),
         }
     }
 
@@ -71,16 +95,32 @@ impl Counter {
     }
 }
 
-#[inline(never)]
-fn hash_name(label: &[u8], id: &[u8], account: &Address) -> Address {
-    let (mut name, mut length) = ([0; 96], 0);
-    for part in [label, id, &account.0] {
-        name[length..][..part.len()].copy_from_slice(part);
-        length += part.len();
-    }
-    let mut bytes = Hash::of(&name[..length]).0;
+fn move_to_shard(Hash(mut bytes): Hash, account: &Address) -> Address {
     bytes[..4].copy_from_slice(&account.0[..4]);
     Address(bytes)
+}
+
+/// The [`sequence_owner`](SignedPayment::sequence_owner) of each of `payments`, hashed together.
+#[cfg(feature = "executor")]
+pub(crate) fn derive_counter_addresses(payments: &[SignedPayment]) -> Vec<Address> {
+    let mut addresses = Vec::with_capacity(payments.len());
+    let mut names = Vec::new();
+    // The names of one chunk stay in the first-level cache.
+    for payments in payments.chunks(256) {
+        names.clear();
+        for payment in payments {
+            let sender = payment.sender();
+            if payment.has_named_counter() {
+                names.push((addresses.len(), payment.counter().encode_name(&sender)));
+            }
+            addresses.push(sender);
+        }
+        let messages = Vec::from_iter(names.iter().map(|(_, (name, length))| &name[..*length]));
+        for ((index, _), hash) in names.iter().zip(Hash::of_many(&[], &messages)) {
+            addresses[*index] = move_to_shard(hash, &addresses[*index]);
+        }
+    }
+    addresses
 }
 
 /// What an account's last payment under [`Counter::Keys`] left.

@@ -182,6 +182,7 @@ impl Payments {
         let result = match debit.filter(|&debit| debit <= spendable) {
             Some(debit) if is_transfer => Ok(debit),
             Some(debit) => {
+                std::hint::cold_path();
                 (self.apply_action(account, payment, time_ms, spendable - debit)).map(|()| debit)
             }
             None => Err(account.explain_shortfall(payment, debit, time_ms)),
@@ -203,7 +204,7 @@ impl Payments {
     }
 
     /// Applies an action apart from its postings. If it fails, it changes nothing.
-    #[cold]
+    #[inline(never)]
     fn apply_action(
         &self,
         account: &mut Account,
@@ -264,7 +265,8 @@ impl Payments {
                 !self
                     .opening_rule
                     .can_open_account(slot.parent_account_count(), amount)
-                    || !crate::public_keys::is_curve_point(slot.get_address())
+                    || !(slot.has_checked_address()
+                        || crate::public_keys::is_curve_point(slot.get_address()))
             })
     }
 
@@ -368,6 +370,11 @@ impl Executor for Payments {
         payment.sequence_owner()
     }
 
+    fn derive_sequence_owners(payments: &[SignedPayment]) -> Option<Vec<Address>> {
+        (payments.iter().any(SignedPayment::has_named_counter))
+            .then(|| crate::counter::derive_counter_addresses(payments))
+    }
+
     #[inline]
     fn is_bounce(outcome: u8) -> bool {
         outcome == u8::from(Outcome::Bounced)
@@ -392,6 +399,10 @@ impl Executor for Payments {
 
     fn declare_opening_work(&self) -> u64 {
         OPENING_WORK
+    }
+
+    fn check_new_addresses(&self, addresses: &[&Address]) -> bool {
+        rubicon_crypto::are_curve_points(addresses.iter().map(|address| &address.0))
     }
 
     fn get_size_bounds(&self) -> SizeBounds {

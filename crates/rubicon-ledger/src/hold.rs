@@ -13,7 +13,7 @@ pub const MAX_HOLDS: usize = 64;
 pub const MAX_HOLD_DURATION_S: u32 = 31 * 86_400;
 
 /// A hold that has been neither captured nor voided. It may have expired.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hold {
     /// The id of the payment that authorized it.
     pub id: Hash,
@@ -27,6 +27,18 @@ pub struct Hold {
 
 impl Hold {
     pub(crate) const ENCODED_BYTES: usize = 80;
+}
+
+/// The derived encoder makes a call for each field.
+impl BorshSerialize for Hold {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut bytes = [0; Self::ENCODED_BYTES];
+        let numbers = [self.amount, self.expires_at_ms].map(u64::to_le_bytes);
+        bytes[..64].copy_from_slice([self.id.0, self.payee.0].as_flattened());
+        bytes[64..].copy_from_slice(numbers.as_flattened());
+        writer.write_all(&bytes)
+    }
 }
 
 /// Every payment of an account reads its holds, and the derived decoder does not inline.

@@ -142,6 +142,19 @@ impl AccountParts for PlainAccount {
     }
 }
 
+/// Passes over what [`AccountState::write_change`] wrote, without building or checking an account.
+#[inline]
+pub fn skip_account_change(reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
+    let flags = reader.read_u8()?;
+    for _ in 0..1 + u8::from(flags & IS_SEQUENCE_CHANGED != 0) {
+        varint::read_delta(reader, 0)?;
+    }
+    match flags & HAS_EDITS {
+        0 => Ok(()),
+        _ => Extensions::skip_edits(reader),
+    }
+}
+
 /// The plain part and the extensions in `account_bytes`, if their framing is canonical.
 pub(crate) fn split_encoding(account_bytes: &[u8]) -> Option<(&[u8; PlainAccount::BYTES], &[u8])> {
     let (&flags, rest) = account_bytes.split_first()?;

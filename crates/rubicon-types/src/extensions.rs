@@ -72,6 +72,7 @@ impl<'a> ExtensionEntry<'a> {
         DecodeError(format!("account extension tag {} is unknown", self.tag))
     }
 
+    #[inline(always)]
     fn get_key(&self) -> Key {
         (self.tag, self.id)
     }
@@ -95,14 +96,6 @@ impl<'a> ExtensionEntry<'a> {
     #[inline]
     fn decode_validated<T: Extension>(self) -> T {
         T::deserialize(&mut { self.value }).expect("the value was validated")
-    }
-
-    fn write_to(&self, output: &mut Buffer) {
-        let length = u16::try_from(self.value.len()).expect("an extension is below 64 KiB");
-        output.push(self.tag);
-        output.extend_from_slice(&self.id.to_le_bytes());
-        output.extend_from_slice(&length.to_le_bytes());
-        output.extend_from_slice(self.value);
     }
 }
 
@@ -174,43 +167,50 @@ impl Extensions {
 
     /// Replaces the value of the kind `T` with `id`. `None` removes it.
     pub fn set_by_id<T: Extension>(&mut self, id: u64, value: Option<T>) {
-        let (tag, mut encoding) = (T::TAG, Buffer::new());
-        if let Some(value) = &value {
-            value
-                .serialize(&mut encoding)
-                .expect("writing to a vector cannot fail");
-        }
         let (old, mut start, mut end) = (self.as_bytes(), 0, 0);
-        for entry in self
-            .list_entries()
-            .take_while(|entry| entry.get_key() <= (tag, id))
-        {
+        for entry in (self.list_entries()).take_while(|entry| entry.get_key() <= (T::TAG, id)) {
             end += ExtensionEntry::FRAMING_BYTES + entry.value.len();
-            if entry.get_key() < (tag, id) {
+            if entry.get_key() < (T::TAG, id) {
                 start = end;
             }
         }
-        let entry_length = value.map_or(0, |_| ExtensionEntry::FRAMING_BYTES + encoding.len());
+        let length = (value.as_ref())
+            .map(|value| borsh::object_length(value).expect("counting cannot fail"));
+        let entry_length = length.map_or(0, |length| ExtensionEntry::FRAMING_BYTES + length);
         let mut bytes = Buffer::with_capacity(start + entry_length + old.len() - end);
-        bytes.extend_from_slice(&old[..start]);
-        if entry_length > 0 {
-            let value = &encoding;
-            ExtensionEntry { tag, id, value }.write_to(&mut bytes);
+        append_bytes(&mut bytes, &old[..start]);
+        if let Some((value, length)) = value.zip(length) {
+            append_bytes(&mut bytes, &encode_framing((T::TAG, id), length));
+            (value.serialize(&mut bytes)).expect("appending cannot fail");
         }
-        bytes.extend_from_slice(&old[end..]);
+        append_bytes(&mut bytes, &old[end..]);
         *self = Self::from_validated(bytes);
     }
 
     /// Appends the edits that turn `old` into `self`. They repeat no unchanged value.
     pub fn write_edits(&self, old: &Self, output: &mut Vec<u8>) {
-        let pairs = join_by_key(old.list_values(), self.list_values());
-        let edits = SmallVec::<[_; 4]>::from_iter(pairs.filter(|(_, old, new)| old != new));
-        varint::write(output, edits.len() as u64);
-        for ((tag, id), _, value) in edits {
-            output.push(tag);
-            varint::write(output, id);
-            varint::write(output, value.map_or(0, |value| value.len() as u64 + 1));
-            output.extend_from_slice(value.unwrap_or_default());
+        let (count_offset, mut count) = (output.len(), 0);
+        output.push(0);
+        visit_by_key(
+            old.list_values(),
+            self.list_values(),
+            |(tag, id), old, value| {
+                if old != value {
+                    count += 1;
+                    output.push(tag);
+                    varint::write(output, id);
+                    varint::write(output, value.map_or(0, |value| value.len() as u64 + 1));
+                    output.extend_from_slice(value.unwrap_or_default());
+                }
+            },
+        );
+        match count {
+            ..0x80 => output[count_offset] = count as u8,
+            _ => {
+                let edits = output.split_off(count_offset);
+                varint::write(output, count);
+                output.extend_from_slice(&edits[1..]);
+            }
         }
     }
 
@@ -220,29 +220,33 @@ impl Extensions {
         reader: &mut ByteReader<'_>,
         check_entry: CheckEntry,
     ) -> Result<Self, DecodeError> {
-        let (mut edits, mut previous_key) = (Vec::new(), None);
+        let (mut edits, mut previous_key) = (SmallVec::<[_; 4]>::new(), None);
         for _ in 0..varint::read(reader)? {
-            let (tag, id) = (reader.read_u8()?, varint::read(reader)?);
+            let ((tag, id), value) = read_edit(reader)?;
             check_order(&mut previous_key, (tag, id))?;
-            let mut value = None;
-            if let Some(length) = varint::read(reader)?.checked_sub(1) {
-                let length = u16::try_from(length).map_err(|_| {
-                    DecodeError(format!(
-                        "account extension {tag} has {length} bytes; the limit is {}",
-                        u16::MAX
-                    ))
-                })?;
-                let bytes = reader.read_bytes(length.into())?;
-                check_entry(ExtensionEntry {
-                    tag,
-                    id,
-                    value: bytes,
-                })?;
-                value = Some(bytes);
-            }
+            value.map_or(Ok(()), |value| {
+                check_entry(ExtensionEntry { tag, id, value })
+            })?;
             edits.push(((tag, id), value));
         }
-        Ok(self.apply_edits(&edits))
+        let mut bytes = Buffer::new();
+        visit_by_key(
+            self.list_values(),
+            edits.iter().copied(),
+            |key, old, edit| {
+                if let Some(value) = edit.unwrap_or(old) {
+                    append_bytes(&mut bytes, &encode_framing(key, value.len()));
+                    append_bytes(&mut bytes, value);
+                }
+            },
+        );
+        bytes.shrink_to_fit();
+        Ok(Self::from_validated(bytes))
+    }
+
+    /// Passes over what [`write_edits`](Self::write_edits) wrote, without checking the values.
+    pub fn skip_edits(reader: &mut ByteReader<'_>) -> Result<(), DecodeError> {
+        (0..varint::read(reader)?).try_for_each(|_| read_edit(reader).map(drop))
     }
 
     fn from_validated(bytes: Buffer) -> Self {
@@ -259,25 +263,44 @@ impl Extensions {
         })
     }
 
+    #[inline(always)]
     fn list_values(&self) -> impl Iterator<Item = (Key, &[u8])> {
         self.list_entries()
             .map(|entry| (entry.get_key(), entry.value))
     }
+}
 
-    /// `edits` must be strictly ascending.
-    fn apply_edits(&self, edits: &[(Key, Option<&[u8]>)]) -> Self {
-        let pairs = || join_by_key(self.list_values(), edits.iter().copied());
-        let entries = || {
-            pairs().filter_map(|((tag, id), old, edit)| {
-                let value = edit.unwrap_or(old)?;
-                Some(ExtensionEntry { tag, id, value })
-            })
-        };
-        let lengths = entries().map(|entry| ExtensionEntry::FRAMING_BYTES + entry.value.len());
-        let mut bytes = Buffer::with_capacity(lengths.sum());
-        entries().for_each(|entry| entry.write_to(&mut bytes));
-        Self::from_validated(bytes)
+#[inline(always)]
+fn encode_framing((tag, id): Key, value_length: usize) -> [u8; ExtensionEntry::FRAMING_BYTES] {
+    let length = u16::try_from(value_length).expect("an extension is below 64 KiB");
+    let mut framing = [tag; ExtensionEntry::FRAMING_BYTES];
+    framing[1..9].copy_from_slice(&id.to_le_bytes());
+    framing[9..].copy_from_slice(&length.to_le_bytes());
+    framing
+}
+
+#[inline(always)]
+fn append_bytes(buffer: &mut Buffer, bytes: &[u8]) {
+    if !bytes.is_empty() {
+        buffer.extend_from_slice(bytes);
     }
+}
+
+/// Returns the key of one edit, and its value unless it is a removal.
+#[inline(always)]
+fn read_edit<'a>(reader: &mut ByteReader<'a>) -> Result<(Key, Option<&'a [u8]>), DecodeError> {
+    let key = (reader.read_u8()?, varint::read(reader)?);
+    let Some(length) = varint::read(reader)?.checked_sub(1) else {
+        return Ok((key, None));
+    };
+    let length = u16::try_from(length).map_err(|_| {
+        DecodeError(format!(
+            "account extension {} has {length} bytes; the limit is {}",
+            key.0,
+            u16::MAX
+        ))
+    })?;
+    Ok((key, Some(reader.read_bytes(length.into())?)))
 }
 
 fn check_order(previous_key: &mut Option<Key>, key: Key) -> Result<(), DecodeError> {
@@ -289,25 +312,26 @@ fn check_order(previous_key: &mut Option<Key>, key: Key) -> Result<(), DecodeErr
     }
 }
 
-/// Each key of the ascending lists `left` and `right`, with its value in each.
-fn join_by_key<L, R>(
+/// Visits each key of the ascending lists `left` and `right`, with its value in each.
+#[inline(always)]
+fn visit_by_key<L, R>(
     left: impl Iterator<Item = (Key, L)>,
-    right: impl Iterator<Item = (Key, R)>,
-) -> impl Iterator<Item = (Key, Option<L>, Option<R>)> {
-    let (mut left, mut right) = (left.peekable(), right.peekable());
-    std::iter::from_fn(move || {
-        let keys = [
-            left.peek().map(|item| item.0),
-            right.peek().map(|item| item.0),
-        ];
-        let key = keys.into_iter().flatten().min()?;
-        let left_value = left.next_if(|item| item.0 == key).map(|item| item.1);
-        Some((
-            key,
-            left_value,
-            right.next_if(|item| item.0 == key).map(|item| item.1),
-        ))
-    })
+    mut right: impl Iterator<Item = (Key, R)>,
+    mut visit: impl FnMut(Key, Option<L>, Option<R>),
+) {
+    let mut next = right.next();
+    for (key, left_value) in left {
+        let mut right_value = None;
+        while let Some((right_key, value)) = next.take_if(|(right_key, _)| *right_key <= key) {
+            match right_key == key {
+                true => right_value = Some(value),
+                false => visit(right_key, None, Some(value)),
+            }
+            next = right.next();
+        }
+        visit(key, Some(left_value), right_value);
+    }
+    (next.into_iter().chain(right)).for_each(|(key, value)| visit(key, None, Some(value)));
 }
 
 #[cfg(test)]
@@ -335,7 +359,8 @@ mod tests {
     fn encode_entries(entries: &[(u8, u64, &[u8])]) -> Vec<u8> {
         let mut bytes = Buffer::new();
         for &(tag, id, value) in entries {
-            ExtensionEntry { tag, id, value }.write_to(&mut bytes);
+            bytes.extend(encode_framing((tag, id), value.len()));
+            bytes.extend_from_slice(value);
         }
         bytes.into_vec()
     }
@@ -374,6 +399,9 @@ mod tests {
                     let result = old.read_edits(&mut reader, check_entry);
                     prop_assert_eq!(result.as_ref(), Ok(&extensions));
                     prop_assert!(reader.remaining().is_empty());
+                    let mut reader = ByteReader::new(&edits);
+                    prop_assert_eq!(Extensions::skip_edits(&mut reader), Ok(()));
+                    prop_assert!(reader.remaining().is_empty());
                 }
                 history.push(extensions.clone());
             }
@@ -389,6 +417,21 @@ mod tests {
         new.set(Some(Bytes::<1>(vec![9])));
         new.write_edits(&old, &mut edits);
         assert_eq!(edits, [2, 1, 0, 6, 1, 0, 0, 0, 9, 2, 3, 0]);
+    }
+
+    #[test]
+    fn count_of_edits_may_take_two_bytes() {
+        let mut extensions = Extensions::default();
+        for count in 1..=130 {
+            extensions.set_by_id(count, Some(Bytes::<2>(Vec::new())));
+            let mut edits = vec![7];
+            extensions.write_edits(Extensions::NONE, &mut edits);
+            let reader = &mut ByteReader::new(&edits[1..]);
+            assert_eq!(
+                Extensions::NONE.read_edits(reader, check_entry).as_ref(),
+                Ok(&extensions)
+            );
+        }
     }
 
     #[test]

@@ -46,7 +46,7 @@ mod trace;
 pub mod varint;
 
 pub use absence::AbsenceProof;
-pub use account_state::{AccountParts, AccountState, PlainAccount};
+pub use account_state::{AccountParts, AccountState, PlainAccount, skip_account_change};
 pub use address::{Address, AddressError};
 pub use address_filter::{AddressDigest, AddressFilter};
 pub use approval::{Approval, compute_quorum};

@@ -151,6 +151,12 @@ impl<E: Executor> OpenBlock<E> {
         workers: Workers<'_>,
     ) -> Effects {
         let header = &mut self.header;
+        let has_checked_addresses = externals.is_empty() && {
+            let accounts = schedule.accounts.iter().zip(&loaded.accounts);
+            let missing = accounts.filter(|(_, account)| account.is_none());
+            (engine.executor)
+                .check_new_addresses(&Vec::from_iter(missing.map(|(address, _)| address)))
+        };
         let execution = Execution {
             executor: &engine.executor,
             schedule,
@@ -162,6 +168,7 @@ impl<E: Executor> OpenBlock<E> {
                 parent_account_count: header.account_count,
                 parent_total_fees: header.total_fees,
                 shard: header.shard,
+                has_checked_addresses,
             },
         };
         let effects = execution.run(&mut loaded.accounts, workers);

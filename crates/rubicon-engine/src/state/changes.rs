@@ -7,7 +7,7 @@
 //! `index_gap` is the number of accounts skipped since the previous updated one. A created
 //! account's `change` is from the default state.
 
-use rubicon_types::{Address, ByteReader, DecodeError};
+use rubicon_types::{Address, ByteReader, DecodeError, skip_account_change};
 
 use super::columns::Columns;
 use super::extension_table::prefetch_extensions;
@@ -73,10 +73,13 @@ impl<A: AccountState> Changes<A> {
         let mut changes = Self::default();
         let mut next_index = 0u64;
         let updated_count = varint::read(reader)?;
-        let mut upcoming = guess_indexes::<A>(reader.remaining())
+        let mut upcoming = list_indexes(reader.remaining())
             .take(updated_count as usize)
             .take_while(|&index| index < account_count)
-            .map(|index| columns.plain.prefetch(index as u32))
+            .map(|index| {
+                columns.plain.prefetch(index as u32);
+                columns.extensions.prefetch_entry(index as u32);
+            })
             .fuse();
         upcoming.nth(PREFETCH_DISTANCE);
         for _ in 0..updated_count {
@@ -99,13 +102,12 @@ impl<A: AccountState> Changes<A> {
     }
 }
 
-/// The indexes of the updates in `bytes`, for prefetching. They are right if the length of a
-/// change does not depend on the account.
-fn guess_indexes<A: AccountState>(bytes: &[u8]) -> impl Iterator<Item = usize> {
-    let (mut reader, mut next_index, account) = (ByteReader::new(bytes), 0usize, A::default());
+/// The indexes of the updates in `bytes`, unchecked, for prefetching.
+fn list_indexes(bytes: &[u8]) -> impl Iterator<Item = usize> {
+    let (mut reader, mut next_index) = (ByteReader::new(bytes), 0usize);
     std::iter::from_fn(move || {
         let index = next_index.checked_add(varint::read(&mut reader).ok()? as usize)?;
-        A::read_change(&account, &mut reader).ok()?;
+        skip_account_change(&mut reader).ok()?;
         next_index = index.checked_add(1)?;
         Some(index)
     })

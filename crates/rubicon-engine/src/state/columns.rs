@@ -14,7 +14,7 @@ use super::{
     AddressStore,
     address_book::{AddressBook, AddressUndo},
     describe_duplicate,
-    extension_table::ExtensionTable,
+    extension_table::{ExtendedLeaves, ExtensionTable},
     nodes::NodeArray,
     plain::PlainColumn,
     tree::{ColumnTree, TreeUndo},
@@ -242,15 +242,24 @@ impl Columns {
             [[0; PLAIN_LEAF_BYTES]; BATCH_LENGTH],
             [[0; 32]; BATCH_LENGTH],
         );
+        let mut extended = ExtendedLeaves::new();
         for (batch, upcoming) in pair_batches(&leaf_indexes) {
             (batch.iter().zip(&mut inputs))
                 .for_each(|(&index, input)| self.plain.copy_leaf(index, input));
             (upcoming.iter()).for_each(|&index| self.plain.prefetch_leaf(index));
             hash_blocks_into(&inputs.each_ref()[..batch.len()], &mut hashes);
             leaves.extend(hashes[..batch.len()].iter().copied().map(Hash));
+            if !self.extensions.is_empty() {
+                self.extensions.prefetch_leaves(upcoming);
+                (self.extensions).rehash_extended_leaves(
+                    batch,
+                    &inputs,
+                    &mut leaves,
+                    &mut extended,
+                );
+            }
         }
-        let copy_leaf = |index, input: &mut _| self.plain.copy_leaf(index, input);
-        (self.extensions).rehash_extended_leaves(&leaf_indexes, &mut leaves, copy_leaf);
+        extended.hash_leaves(&mut leaves);
         (leaf_indexes, leaves)
     }
 

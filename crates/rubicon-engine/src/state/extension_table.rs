@@ -7,11 +7,13 @@ use rubicon_types::{
     batch_hash::hash_blocks_into,
     state_tree::{LEAF_ACCOUNT_COUNT, PLAIN_LEAF_BYTES},
 };
+use smallvec::SmallVec;
 
-use crate::prefetch::{BATCH_LENGTH, prefetch};
+use crate::prefetch::{BATCH_LENGTH, prefetch, prefetch_preceding_line};
 
 const LEAF_LENGTH: u32 = LEAF_ACCOUNT_COUNT as u32;
-const GROUP_LEAF_COUNT: u32 = 16;
+const GROUP_LENGTH: u32 = u32::BITS;
+const GROUP_LEAF_COUNT: u32 = GROUP_LENGTH / LEAF_LENGTH;
 const EXTENDED_LEAF_BYTES: usize = PLAIN_LEAF_BYTES + LEAF_ACCOUNT_COUNT * size_of::<Hash>();
 
 #[derive(Clone, Debug)]
@@ -22,38 +24,43 @@ pub(crate) struct ExtendedAccount {
     pub hash: Hash,
 }
 
-/// The accounts with extensions in one leaf.
+/// The accounts with extensions in one leaf, by ascending index. A single one is in this cache line.
 #[derive(Clone, Debug, Default)]
-struct Leaf {
-    /// Bit N is set if the leaf's account N has any.
+#[repr(align(64))]
+struct Leaf(SmallVec<[ExtendedAccount; 1]>);
+
+/// [`GROUP_LENGTH`] consecutive accounts.
+#[derive(Clone, Debug, Default)]
+struct Group {
+    /// Bit N is set if account N has extensions, so a plain account's lookup ends here.
     mask: u32,
-    /// By ascending index.
-    accounts: Vec<ExtendedAccount>,
+    /// `None` if `mask` is 0.
+    leaves: Option<Arc<[Leaf; GROUP_LEAF_COUNT as usize]>>,
 }
 
-impl Leaf {
-    /// The position of the account at `index` in `accounts`, or else where it would be inserted.
+impl Group {
+    /// The position that the account at `index` has in its leaf, or would have.
     #[inline]
-    fn find_position(&self, index: u32) -> Result<usize, usize> {
-        let bit = 1 << (index % LEAF_LENGTH);
-        let position = (self.mask & (bit - 1)).count_ones() as usize;
-        (self.mask & bit != 0).then_some(position).ok_or(position)
+    fn find_position(&self, index: u32) -> usize {
+        let leaf_mask = self.mask >> (index % GROUP_LENGTH / LEAF_LENGTH * LEAF_LENGTH);
+        (leaf_mask & ((1 << (index % LEAF_LENGTH)) - 1)).count_ones() as usize
+    }
+
+    #[inline]
+    fn contains_account(&self, index: u32) -> bool {
+        self.mask >> (index % GROUP_LENGTH) & 1 == 1
+    }
+
+    #[inline]
+    fn get_leaf(&self, index: u32) -> Option<&Leaf> {
+        Some(&self.leaves.as_ref()?[(index % GROUP_LENGTH / LEAF_LENGTH) as usize])
     }
 }
 
-/// `account_count` is next to the reference count.
-#[derive(Clone, Debug, Default)]
-#[repr(C)]
-struct Group {
-    account_count: u32,
-    leaves: [Leaf; GROUP_LEAF_COUNT as usize],
-}
-
-/// Clones share the groups until one of them changes.
+/// Clones share the groups' leaves until one of them changes.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct ExtensionTable {
-    /// One for each [`GROUP_LEAF_COUNT`] leaves.
-    groups: Vec<Option<Arc<Group>>>,
+    groups: Vec<Group>,
 }
 
 impl ExtensionTable {
@@ -64,37 +71,42 @@ impl ExtensionTable {
     }
 
     #[inline]
-    fn get_leaf(&self, leaf_index: u32) -> Option<&Leaf> {
-        let group = self.groups.get((leaf_index / GROUP_LEAF_COUNT) as usize)?;
-        Some(&group.as_ref()?.leaves[(leaf_index % GROUP_LEAF_COUNT) as usize])
+    fn get_group(&self, index: u32) -> Option<&Group> {
+        self.groups.get((index / GROUP_LENGTH) as usize)
     }
 
+    /// The leaf of the account at `index` and its position there, if it has extensions.
     #[inline]
-    fn find_account(&self, index: u32) -> Option<&ExtendedAccount> {
-        let leaf = self.get_leaf(index / LEAF_LENGTH)?;
-        Some(&leaf.accounts[leaf.find_position(index).ok()?])
+    fn find_leaf(&self, index: u32) -> Option<(&Leaf, usize)> {
+        let group = (self.get_group(index)).filter(|group| group.contains_account(index))?;
+        Some((group.get_leaf(index)?, group.find_position(index)))
     }
 
     #[inline]
     pub fn get(&self, index: u32) -> &Extensions {
-        (self.find_account(index)).map_or(Extensions::NONE, |account| &account.extensions)
+        (self.find_leaf(index)).map_or(Extensions::NONE, |(leaf, position)| {
+            &leaf.0[position].extensions
+        })
     }
 
     /// Loads what [`get`](Self::get) reads for a few dozen `indexes`, one level of pointers at a time, so
     /// that their cache misses overlap.
     #[inline]
     pub fn prefetch_accounts(&self, indexes: impl Iterator<Item = u32> + Clone) {
-        if self.is_empty() {
-            return;
+        if !self.is_empty() {
+            self.prefetch_levels(indexes);
         }
-        let leaves = indexes
-            .clone()
-            .filter_map(|index| self.get_leaf(index / LEAF_LENGTH));
-        if leaves.clone().map(prefetch).count() > 0 {
-            leaves.for_each(|leaf| prefetch(&leaf.accounts[..]));
-            let accounts = indexes.filter_map(|index| self.find_account(index));
-            accounts.for_each(|account| prefetch_extensions(&account.extensions));
-        }
+    }
+
+    #[inline(never)]
+    fn prefetch_levels(&self, indexes: impl Iterator<Item = u32> + Clone) {
+        (indexes.clone().filter_map(|index| self.get_group(index))).for_each(prefetch);
+        let leaves =
+            SmallVec::<[_; 32]>::from_iter(indexes.filter_map(|index| self.find_leaf(index)));
+        leaves.iter().for_each(|&(leaf, _)| prefetch(leaf));
+        (leaves.iter()).for_each(|&(leaf, position)| prefetch(&leaf.0[position]));
+        (leaves.iter())
+            .for_each(|&(leaf, position)| prefetch_extensions(&leaf.0[position].extensions));
     }
 
     /// Sets the extensions of the account at `index`.
@@ -109,20 +121,27 @@ impl ExtensionTable {
         let encodings = changes.iter().map(|(_, extensions)| extensions.as_bytes());
         let encodings = Vec::from_iter(encodings.filter(|bytes| !bytes.is_empty()));
         let mut hashes = Hash::of_many(&[], &encodings).into_iter();
-        for batch in changes.chunks(BATCH_LENGTH) {
-            let indexes = batch
-                .iter()
-                .map(|&(index, _)| index / LEAF_LENGTH / GROUP_LEAF_COUNT);
-            let groups = indexes.filter_map(|index| self.groups.get(index as usize)?.as_ref());
-            groups.for_each(|group| prefetch(&group.account_count));
-            for (index, extensions) in batch {
-                let account = (!extensions.is_empty()).then(|| ExtendedAccount {
-                    index: *index,
-                    extensions: extensions.clone(),
-                    hash: hashes.next().expect("each encoding has a hash"),
-                });
-                self.replace_entry(*index, account);
-            }
+        let mut upcoming = Vec::from_iter(changes.iter().map(|&(index, _)| index)).into_iter();
+        (upcoming.by_ref().take(BATCH_LENGTH)).for_each(|index| self.prefetch_entry(index));
+        for (index, extensions) in changes {
+            upcoming.next().inspect(|&index| self.prefetch_entry(index));
+            let account = (!extensions.is_empty()).then(|| ExtendedAccount {
+                index,
+                extensions,
+                hash: hashes.next().expect("each encoding has a hash"),
+            });
+            self.replace_entry(index, account);
+        }
+    }
+
+    /// Starts loading the leaf of `index`, and the reference count, which is in the line before the first leaf.
+    #[inline]
+    pub fn prefetch_entry(&self, index: u32) {
+        if let Some(group) = self.get_group(index)
+            && let Some(leaves) = &group.leaves
+        {
+            prefetch_preceding_line(&leaves[0]);
+            group.get_leaf(index).inspect(|&leaf| prefetch(leaf));
         }
     }
 
@@ -132,76 +151,109 @@ impl ExtensionTable {
     }
 
     fn replace_entry(&mut self, index: u32, account: Option<ExtendedAccount>) {
-        let leaf_index = index / LEAF_LENGTH;
-        let group_index = (leaf_index / GROUP_LEAF_COUNT) as usize;
-        (self.groups).resize(self.groups.len().max(group_index + 1), None);
-        let group = Arc::make_mut(self.groups[group_index].get_or_insert_default());
-        let leaf = &mut group.leaves[(leaf_index % GROUP_LEAF_COUNT) as usize];
-        let bit = 1 << (index % LEAF_LENGTH);
-        match (leaf.find_position(index), account) {
-            (Ok(position), Some(account)) => leaf.accounts[position] = account,
-            (Ok(position), None) => {
-                (leaf.mask, group.account_count) = (leaf.mask ^ bit, group.account_count - 1);
-                leaf.accounts.remove(position);
-            }
-            (Err(position), Some(account)) => {
-                (leaf.mask, group.account_count) = (leaf.mask ^ bit, group.account_count + 1);
-                leaf.accounts.reserve_exact(1);
-                leaf.accounts.insert(position, account);
-            }
-            (Err(_), None) => {}
+        let group_index = (index / GROUP_LENGTH) as usize;
+        if self.groups.len() <= group_index {
+            self.groups.resize(group_index + 1, Group::default());
         }
-        if leaf.mask == 0 {
-            leaf.accounts = Vec::new();
+        let group = &mut self.groups[group_index];
+        let (was_stored, position) = (group.contains_account(index), group.find_position(index));
+        group.mask ^= u32::from(was_stored != account.is_some()) << (index % GROUP_LENGTH);
+        if group.mask == 0 {
+            group.leaves = None;
+            return;
         }
-        if group.account_count == 0 {
-            self.groups[group_index] = None;
+        let leaves = Arc::make_mut(group.leaves.get_or_insert_default());
+        let Leaf(accounts) = &mut leaves[(index % GROUP_LENGTH / LEAF_LENGTH) as usize];
+        match (was_stored, account) {
+            (true, Some(account)) => accounts[position] = account,
+            (true, None) => {
+                accounts.remove(position);
+                accounts.shrink_to_fit();
+            }
+            (false, Some(account)) => {
+                accounts.reserve_exact(1);
+                accounts.insert(position, account);
+            }
+            (false, None) => {}
         }
     }
 
     /// The accounts with extensions at `indexes`, ascending.
     pub fn list_accounts(&self, indexes: Range<u32>) -> impl Iterator<Item = &ExtendedAccount> {
         (indexes.start / LEAF_LENGTH..indexes.end.div_ceil(LEAF_LENGTH))
-            .flat_map(|leaf_index| self.get_leaf_accounts(leaf_index))
+            .filter_map(|leaf_index| self.find_extended_leaf(leaf_index))
+            .flat_map(|leaf| &leaf.0)
             .filter(move |account| indexes.contains(&account.index))
     }
 
-    /// The accounts with extensions in the leaf at `leaf_index`.
     #[inline]
-    pub fn get_leaf_accounts(&self, leaf_index: u32) -> &[ExtendedAccount] {
-        self.get_leaf(leaf_index).map_or(&[], |leaf| &leaf.accounts)
+    fn find_extended_leaf(&self, leaf_index: u32) -> Option<&Leaf> {
+        let index = leaf_index * LEAF_LENGTH;
+        let group = self.get_group(index)?;
+        let leaf_mask = group.mask >> (index % GROUP_LENGTH) & ((1 << LEAF_LENGTH) - 1);
+        group.get_leaf(index).filter(|_| leaf_mask != 0)
     }
 
-    /// `leaves` has the hash of the plain parts of each of `leaf_indexes`. This replaces those of the leaves
-    /// with extensions, whose plain parts `copy_plain_parts` writes.
-    pub fn rehash_extended_leaves(
-        &self,
+    /// Starts loading what [`rehash_extended_leaves`](Self::rehash_extended_leaves) reads.
+    #[inline]
+    pub fn prefetch_leaves(&self, leaf_indexes: &[u32]) {
+        (leaf_indexes
+            .iter()
+            .filter_map(|&index| self.find_extended_leaf(index)))
+        .for_each(prefetch);
+    }
+
+    /// Adds to `pending` those of `leaf_indexes` that have extensions. `plain_parts` has the plain input
+    /// of each, and `leaves` ends with their hashes. It replaces those hashes once a batch is pending.
+    pub fn rehash_extended_leaves<'a>(
+        &'a self,
         leaf_indexes: &[u32],
+        plain_parts: &[[u8; PLAIN_LEAF_BYTES]],
         leaves: &mut [Hash],
-        copy_plain_parts: impl Fn(u32, &mut [u8; PLAIN_LEAF_BYTES]),
+        pending: &mut ExtendedLeaves<'a>,
     ) {
-        let extended = (leaf_indexes.iter().zip(leaves))
-            .map(|(&index, leaf)| (index, self.get_leaf_accounts(index), leaf));
-        let mut extended = Vec::from_iter(extended.filter(|(_, accounts, _)| !accounts.is_empty()));
-        for batch in extended.chunks_mut(BATCH_LENGTH) {
-            batch
-                .iter()
-                .for_each(|(_, accounts, _)| prefetch(*accounts));
-            let mut inputs = [[0; EXTENDED_LEAF_BYTES]; BATCH_LENGTH];
-            for ((index, ..), input) in batch.iter().zip(&mut inputs) {
-                copy_plain_parts(
-                    *index,
-                    input.first_chunk_mut().expect("the plain parts come first"),
-                );
+        let positions = leaves.len() - leaf_indexes.len()..;
+        for ((&index, plain_parts), position) in leaf_indexes.iter().zip(plain_parts).zip(positions)
+        {
+            let Some(Leaf(accounts)) = self.find_extended_leaf(index) else {
+                continue;
+            };
+            prefetch(&accounts[..]);
+            pending.inputs[pending.leaves.len()][..PLAIN_LEAF_BYTES].copy_from_slice(plain_parts);
+            pending.leaves.push((position, accounts));
+            if pending.leaves.len() == BATCH_LENGTH {
+                pending.hash_leaves(leaves);
             }
-            for ((_, accounts, _), input) in batch.iter().zip(&mut inputs) {
-                (accounts.iter())
-                    .for_each(|account| write_hash(input, account.index, account.hash));
-            }
-            let mut hashes = [[0; 32]; BATCH_LENGTH];
-            hash_blocks_into(&inputs.each_ref()[..batch.len()], &mut hashes);
-            (batch.iter_mut().zip(hashes)).for_each(|((.., leaf), hash)| **leaf = Hash(hash));
         }
+    }
+}
+
+/// Leaves with extensions, until enough of them are hashed together.
+pub(crate) struct ExtendedLeaves<'a> {
+    /// The position of each hash, and the accounts with extensions.
+    leaves: Vec<(usize, &'a [ExtendedAccount])>,
+    /// They start with the plain parts.
+    inputs: [[u8; EXTENDED_LEAF_BYTES]; BATCH_LENGTH],
+}
+
+impl ExtendedLeaves<'_> {
+    pub fn new() -> Self {
+        Self {
+            leaves: Vec::new(),
+            inputs: [[0; EXTENDED_LEAF_BYTES]; BATCH_LENGTH],
+        }
+    }
+
+    /// Writes the hashes of the pending leaves to their positions in `leaves`.
+    pub fn hash_leaves(&mut self, leaves: &mut [Hash]) {
+        for ((_, accounts), input) in self.leaves.iter().zip(&mut self.inputs) {
+            input[PLAIN_LEAF_BYTES..].fill(0);
+            (accounts.iter()).for_each(|account| write_hash(input, account.index, account.hash));
+        }
+        let mut hashes = [[0; 32]; BATCH_LENGTH];
+        hash_blocks_into(&self.inputs.each_ref()[..self.leaves.len()], &mut hashes);
+        (self.leaves.drain(..).zip(hashes))
+            .for_each(|((position, _), hash)| leaves[position] = Hash(hash));
     }
 }
 

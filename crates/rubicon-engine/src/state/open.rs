@@ -156,13 +156,16 @@ impl<A: AccountState> OpenAccounts<'_, A> {
 }
 
 /// The oldest state in `logs` of each account below `account_count`, by ascending index.
-fn merge_logs<A: AccountState>(logs: Vec<AccountLog<A>>, account_count: usize) -> Vec<(u32, A)> {
+fn merge_logs<A: AccountState>(
+    mut logs: Vec<AccountLog<A>>,
+    account_count: usize,
+) -> Vec<(u32, A)> {
     let entry_count = logs.iter().map(|log| log.entries.len()).sum();
     let (mut accounts, mut items) = (
         Vec::with_capacity(entry_count),
         Vec::with_capacity(entry_count),
     );
-    for (index, account) in logs.iter().flat_map(|log| &log.entries) {
+    for (index, account) in logs.iter_mut().flat_map(|log| &mut log.entries) {
         if (*index as usize) < account_count {
             items.push(u64::from(*index) << 32 | accounts.len() as u64);
             accounts.push(account);
@@ -171,6 +174,11 @@ fn merge_logs<A: AccountState>(logs: Vec<AccountLog<A>>, account_count: usize) -
     sort_by_upper_half(&mut items, account_count);
     items.dedup_by_key(|item| *item >> 32);
     (items.iter())
-        .map(|&item| ((item >> 32) as u32, accounts[item as u32 as usize].clone()))
+        .map(|&item| {
+            (
+                (item >> 32) as u32,
+                std::mem::take(accounts[item as u32 as usize]),
+            )
+        })
         .collect()
 }

@@ -112,6 +112,12 @@ impl<'a> ActionRules<'a> for Capture<'a> {
         Ok(Self(hold_id, read_recipients(reader, 1)?))
     }
 
+    #[inline(always)]
+    fn from_validated(bytes: &'a [u8]) -> Self {
+        let (hold_id, rest) = bytes.split_first_chunk().expect("the layout was validated");
+        Self(Hash(*hold_id), &rest.as_chunks().0[..1])
+    }
+
     fn into_action(self) -> Action {
         Action::Capture {
             hold_id: self.0,

@@ -156,6 +156,7 @@ trait ActionRules<'a>: Sized {
     fn read_from(reader: &mut ByteReader<'a>) -> Result<Self, DecodeError>;
 
     /// Reads the start of `bytes`, which [`read_from`](Self::read_from) has accepted.
+    #[inline(always)]
     fn from_validated(bytes: &'a [u8]) -> Self {
         Self::read_from(&mut ByteReader::new(bytes)).expect("the layout was validated")
     }
@@ -454,10 +455,15 @@ macro_rules! with_action {
 }
 
 /// Keeps the other actions out of the code of a transfer, which is then small enough to inline.
-#[cold]
-#[inline(never)]
+/// A `#[cold]` function would be optimized for size, which slows card payments.
+#[inline(always)]
 fn call_cold<R>(function: impl FnOnce() -> R) -> R {
-    function()
+    #[inline(never)]
+    fn call_outlined<R>(function: impl FnOnce() -> R) -> R {
+        function()
+    }
+    std::hint::cold_path();
+    call_outlined(function)
 }
 
 impl EncodedAction<'_> {
@@ -492,9 +498,12 @@ impl EncodedAction<'_> {
     }
 
     /// The counter of a payment that sets the flag for a named one.
-    #[cold]
+    #[inline(always)]
     pub fn get_named_counter(self) -> Counter {
-        self.get_delegated_counter().unwrap_or(Counter::Keys)
+        call_cold(move || {
+            with_rules!(self.kind(), Rules => Rules::from_validated(&self.0[1..]).get_delegated_counter())
+                .unwrap_or(Counter::Keys)
+        })
     }
 
     #[cfg_attr(not(feature = "executor"), expect(dead_code))]

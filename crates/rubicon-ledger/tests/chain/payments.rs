@@ -289,3 +289,17 @@ fn credit_to_an_address_that_is_no_public_key_bounces() {
     assert_eq!(get_balance(1000), Some(7));
     assert_eq!(get_balance(0), Some(OPENING_BALANCE - 2 * EXECUTOR.fee - 7));
 }
+
+#[test]
+fn address_that_is_no_public_key_bounces_among_many_new_ones() {
+    let is_no_key = |address: &Address| rubicon_ledger::check_public_key(address).is_err();
+    let no_key = ((2..).map(|byte| Address([byte; 32]))).find(is_no_key);
+    for extra_address in [None, no_key] {
+        let mut chain = Chain::new(1, 1, EXECUTOR, &Limits::default());
+        let addresses = (1000..1254).map(get_address).chain(extra_address);
+        let recipients = addresses.map(|address| rubicon_ledger::Recipient { address, amount: 7 });
+        chain.submit(0, Action::Transfers(recipients.collect()));
+        chain.drain();
+        assert_eq!(chain.shards[0].state.final_header().account_count, 255);
+    }
+}

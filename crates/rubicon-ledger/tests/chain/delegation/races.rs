@@ -109,6 +109,9 @@ fn races_at_expiry_revocation_and_freezing_conserve_money() {
             }
             let decided_count = history.decided.len();
             for block in chain.run_tick() {
+                // `list_outcome_leaves` hashes the counters' addresses together.
+                let leaves = (0..block.externals.len()).map(|index| block.get_outcome_leaf(index));
+                assert!(block.list_outcome_leaves().eq(leaves), "seed {seed}");
                 for (payment, &code) in std::iter::zip(&block.externals, &block.outcomes) {
                     seen_outcomes.insert(code);
                     history.check_payment(payment, code.try_into().unwrap(), time_ms);
