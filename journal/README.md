@@ -152,6 +152,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Recipients by index](recipient-indexes.md) | Fewer bytes to a verifier of all shards |
 | [The owner's check with AVX2](owner-check.md) | Cached keys in the library's batch equation |
 | [Sorted buckets](sorted-buckets.md) | One bucket per lane, and what bounds the kernel |
+| [From the socket to the log](socket-to-log.md) | A verifier's costs outside the engine, and why its cores seem idle |
 | [Signature jobs](signature-jobs.md) | Job sizes, forging owners, and forgeries from clients |
 | [CPU per payment](cpu-per-payment.md) | Profiles of validators and collators, and what each change gained |
 | [Submission path](submission-path.md) | The cost of submissions and reads |

@@ -30,16 +30,22 @@ Median µs of thread CPU time per signature, with hints and cached keys, in alte
 The sorting alone gave ratios of 0.93 to 0.94 at 16,384. The rest came from the table that merges a job's repeated keys: a collision read another key, which was 4% of the check. Its entries now have tags.
 A check of 100 signatures, such as a block's votes, takes 25 µs longer with AVX-512.
 
+In a verifier at 400,000 payments/s on the same machine, signatures fell from 1,065 and 1,064 ns per payment to 1,003 and 990, in alternated runs that also had the reused buffer of points. That is half of the benchmark's gain:
+jobs averaged 5,700 signatures, and the loop's profile shows no cache misses. Jobs may now grow to 32,768, and by 128 per millisecond of slack instead of 80. That takes effect above 320,000 payments/s, and was not measured in a verifier.
+
 ## What stands in the way
 
 At 16,384 with AVX-512, before the tags: filling buckets 42%, sorting 8%, summing buckets 9%, SHA-512 10%, scalars and the key cache 15%, decompression 10%.
-An addition now has 713 vector instructions, of which 392 need a multiplier, and processors have half as many multipliers as vector pipes. So I counted these, and built none:
+An addition now has 713 vector instructions, of which 392 need a multiplier, and processors have half as many multipliers as vector pipes. So none of these is kept:
 
-| Option | By count |
+| Option | Result |
 |---|---|
-| Limbs of 52 bits, which need no doublings or masks | 12% fewer instructions, but 4% more multiplications |
-| Karatsuba's method on pairs of limbs | With AVX-512, 21% fewer multiplications and 9% more instructions. With AVX2, 6% fewer instructions: four of the ten differences could leave the exact range |
-| Affine additions with shared inversions | 12% fewer instructions per addition, with formulas that are not complete |
+| Separate sums of the high and low halves, for shorter chains | 12% to 15% slower with AVX-512 |
+| Issuing the longest chains first | 1% to 3% faster, within the noise |
+| Karatsuba's method on all pairs of limbs, with AVX2 | 4% to 8% slower in three orders, although it has 30 FMAs instead of 50. Its differences need a sequential carry, and more spills |
+| The same with AVX-512 | By count, 21% fewer multiplications and 9% more instructions |
+| Limbs of 52 bits, which need no doublings or masks | By count, 8% to 10% fewer instructions but no fewer multiplications, for a second representation and proof |
+| Affine additions with shared inversions | By count, 12% fewer instructions per addition, with formulas that are not complete |
 | Buckets that persist for a whole tick | They save most of the summing, but one forgery would void all of the tick's checks |
 
 ## Checks

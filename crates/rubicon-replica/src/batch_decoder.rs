@@ -169,8 +169,17 @@ fn check_batch<A: Application>(
     if batch_use == BatchUse::Store {
         return Some(CheckedBatch::Encoded(hash, bytes));
     }
-    let codec = &chain.blocks.codec;
-    let batch = (codec.decode_hashed_batch(hash, bytes, received.delivery)).ok()?;
+    let mut delivery = received.delivery;
+    if received.form == BatchForm::Indexed {
+        // The hints would keep the whole message in memory, beside the restored batch.
+        delivery.hints = Bytes::copy_from_slice(&delivery.hints);
+    }
+    drop(received.bytes);
+    let batch = (chain
+        .blocks
+        .codec
+        .decode_hashed_batch(hash, bytes, delivery))
+    .ok()?;
     let sizes = batch.externals.iter().map(chain.create_external_meter());
     let size = sizes.sum();
     Some(CheckedBatch::Decoded(batch, size))

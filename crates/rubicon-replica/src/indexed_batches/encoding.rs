@@ -94,7 +94,6 @@ pub(super) fn restore_batch(
             false => batch.extend_from_slice(reader.read_array::<ADDRESS_BYTES>().ok()?),
         }
     }
-    // The batch's hints keep the whole message in memory.
     (references.is_at_end() && reader.remaining().is_empty()).then(|| batch.into())
 }
 

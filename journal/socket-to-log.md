@@ -1,0 +1,46 @@
+# From the socket to the log
+
+## Problem
+
+150 validators saturated at 890,000 payments/s, while the median one had 0.54 of its four cores idle, and voted 75 ms after it had the sealed blocks. The target is 1.2 million.
+
+## Where a verifier's time goes
+
+One verifier of 64 shards on four cores of a busy Zen 5, with 5 million accounts and `peak.toml`'s traffic at 400,000 payments/s. The figures are ns per payment, from call stacks sampled for 6 s, in two alternated runs of each build.
+
+| Stage | Before | After | Change |
+|---|---|---|---|
+| Signatures | 1,065; 1,064 | 1,003; 990 | [Sorted buckets](sorted-buckets.md), and a buffer of points that each thread reuses |
+| Appending, and the log's writer | 208; 213 | 152; 140 | Between syncs, the writer wakes at most every 10 ms, and writes up to 1 MiB at once |
+| Expanding a batch | 70; 72 | 48; 45 | One load per number. A 128-bit window had gone through the stack |
+| Validating payments, and their ids | 90; 85 | 91; 83 | No gain here from keeping the hash's padding, which took an id from 30 to 24 ns in a loop |
+| Reading and decrypting records | 31; 35 | 32; 36 | No gain from not zeroing the buffer |
+| Restoring recipients | 100; 104 | 109; 99 | None in these builds |
+| Building blocks | 872; 897 | 932; 890 | None in these builds |
+
+With 20 validators at 30,000 payments/s, a verifier still takes 0.4 cores. A fifth of that is wake-ups and context switches, and no function outside the signature checks has over 4%.
+
+## Why cores seem idle
+
+I expected a serial section, or a meter that grants too little. So I saturated a chain's only verifier on two cores, and sampled its threads' states each millisecond for 11 ticks.
+At least two threads were runnable in over 99% of the samples, at every phase of the tick, and the quorum's grant was the limit of the blocks.
+
+So the verifier that sets the grant leaves no core idle. The grant is that of the 101st fastest of 150, and the median machine is faster: idle time ranged from 0.1 to 1.9 cores.
+That explanation is inferred; the run did not keep each validator's figures.
+
+## Why the vote takes 75 ms
+
+It is CPU time. At 800,000 payments/s a tenth of the payments arrives with the seal, and takes 2.2 µs each. Finishing the blocks takes 0.35 µs for each payment of the tick. By calculation that is 95 ms of 2.9 cores, and 96 were measured
+from the tick. The builds run first, so their sync already overlaps the last signature checks.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| `O_DIRECT` for the aligned middle of each large write | In a C model with writes of 1.2 MB, 0.31 to 0.34 ns per byte against 0.64 to 0.69. That is 40 ns per payment, for a second write path that the simulated disks would not test |
+| `fallocate` | 0.1 ns per byte |
+| Longer time slices or higher nice values for compute threads, so that messages preempt them sooner | In a model with five wake-ups on four busy cores, the chain took 0.55 ms with any slice, of which 0.4 was work. They are preempted at once already |
+| A fourth flush | About 13 ms sooner by [the fluid model](job-order.md#staggered-flushes), but a quarter more batches, which I estimate at 2% to 3% of the capacity |
+| Relaying more through validators with spare cores | The slowest validators sent 10 MB/s instead of 78, and their kernels and tunnels took no less time |
+| Half-aggregation | A received byte costs about 10 ns, so it would save 0.33 µs. Weights of 192 bits would add about 0.25 µs, by count |
+| A faster check for owners | The library is 5 of a collator's 17 µs with AVX-512, and no other function has over 0.4. It must stay independent of the kernel |
