@@ -20,6 +20,12 @@ One verifier of 64 shards on four cores of a busy Zen 5, with 5 million accounts
 
 With 20 validators at 30,000 payments/s, a verifier still takes 0.4 cores. A fifth of that is wake-ups and context switches, and no function outside the signature checks has over 4%.
 
+## Verifiers of one core
+
+With 11 shards, a process sends 55 requests for slices at one moment, to five peers. Tokio runs a woken writer before the other ready tasks, so each request was a packet.
+A bulk record under 16 KiB now yields to those tasks first. With 4 validators of 6 processes at 200,000 payments/s, in two alternated runs, a verifier made 3,904 and 3,706 writes in 6 s before,
+and 3,018 and 2,924 after. Its reads fell from 6,300 to 4,400. On loopback, its CPU time did not change measurably. Consensus messages do not wait.
+
 ## Why cores seem idle
 
 I expected a serial section, or a meter that grants too little. So I saturated a chain's only verifier on two cores, and sampled its threads' states each millisecond for 11 ticks.

@@ -51,3 +51,4 @@ An addition now has 713 vector instructions, of which 392 need a multiplier, and
 ## Checks
 
 The interval proof covers the new conversion and the changed addition. A new test compares sums with the library's at 1 to 131,072 terms, with the extreme digits that random weights never give.
+It alone failed without the top window's extra bit. The fuzz target, with batches of up to 2,096, found no difference from the library in 60,646 inputs (7 minutes).

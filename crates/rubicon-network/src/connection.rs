@@ -8,6 +8,7 @@ use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -40,6 +41,10 @@ const REJECTION_INTERVAL_US: u64 = 2_000;
 const REJECTED_BYTES_PER_US: u64 = 4;
 /// Bounds the wake-ups of a reader that is over its budget.
 const MIN_READ_PAUSE: Duration = Duration::from_millis(20);
+
+/// A shorter bulk record first waits for the frames of the tasks that are ready. All shards of a process
+/// ask the same peers for their slices at the same moment.
+const MIN_UNDELAYED_BYTES: usize = 16 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Direction {
@@ -215,11 +220,19 @@ impl Connection {
         let sent_bytes = metrics::counter!("rubicon_network_sent_bytes_total");
         loop {
             let now_us = context.runtime.monotonic_us();
-            let Some(record) = self.build_record(context.owner, &mut encoder, incarnation, now_us)
+            let Some(mut record) =
+                self.build_record(context.owner, &mut encoder, incarnation, now_us)
             else {
                 self.writer_signal.notified().await;
                 continue;
             };
+            if context.lane == Lane::Bulk
+                && record.len() < MIN_UNDELAYED_BYTES
+                && writer.has_cost_per_record()
+            {
+                yield_to_ready_tasks().await;
+                encoder.fill_record(&mut record, || context.owner.dequeue_frame(self, now_us));
+            }
             incarnation = None;
             sent_bytes.increment(record.len() as u64);
             (context.site_sent_bytes).fetch_add(record.len() as u64, Ordering::Relaxed);
@@ -282,6 +295,19 @@ impl Connection {
     }
 }
 
+/// Moves the calling task to the end of the run queue. Tokio's `yield_now` would also wait for later tasks.
+async fn yield_to_ready_tasks() {
+    let mut has_yielded = false;
+    std::future::poll_fn(|context| {
+        if std::mem::replace(&mut has_yielded, true) {
+            return Poll::Ready(());
+        }
+        context.waker().wake_by_ref();
+        Poll::Pending
+    })
+    .await
+}
+
 /// Charges `interval_us` to a connection's `budget`, and waits while that is negative.
 async fn pace_reader(runtime: &Runtime, budget: &mut Budget, interval_us: u64) {
     let now_us = runtime.monotonic_us();
@@ -309,4 +335,64 @@ async fn read_record_before(
 fn create_timeout_error(operation: &str) -> io::Error {
     let message = format!("{operation} timed out after {CLOSE_TIMEOUT_US} us");
     io::Error::new(io::ErrorKind::TimedOut, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::{FutureExt, future::BoxFuture};
+    use rubicon_types::NodeId;
+    use tokio::sync::mpsc;
+
+    use super::*;
+    use crate::Channel;
+    use crate::simulated::Fabric;
+
+    const FRAME_COUNT: usize = 8;
+
+    struct SilentReader;
+
+    impl RecordReader for SilentReader {
+        fn read_record(&mut self) -> BoxFuture<'_, io::Result<Vec<u8>>> {
+            std::future::pending().boxed()
+        }
+    }
+
+    /// Reports the number of payloads in each record.
+    struct CountingWriter(mpsc::UnboundedSender<usize>);
+
+    impl RecordWriter for CountingWriter {
+        fn write_record(&mut self, record: Vec<u8>) -> BoxFuture<'_, io::Result<()>> {
+            let payloads = record.windows(7).filter(|bytes| bytes == b"payload");
+            let _ = self.0.send(payloads.count());
+            async { Ok(()) }.boxed()
+        }
+
+        fn has_cost_per_record(&self) -> bool {
+            true
+        }
+    }
+
+    /// With one thread, tokio runs a woken writer before the other ready tasks.
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn small_bulk_frames_of_ready_tasks_share_a_record() {
+        let runtime = Runtime::for_tokio(1);
+        let network = Fabric::new(2).start_node(&runtime, NodeId(0));
+        let (sender, mut counts) = mpsc::unbounded_channel();
+        let stream = RecordStream {
+            reader: Box::new(SilentReader),
+            writer: Box::new(CountingWriter(sender)),
+        };
+        let peer = network.endpoint.get_peer(NodeId(1)).unwrap();
+        (peer.get_link(Lane::Bulk)).add_connection(&network.endpoint, Direction::Accepted, stream);
+        let send = move || network.send(NodeId(1), Channel::Batch, "payload".into());
+        send();
+        while counts.recv().await == Some(0) {}
+        tokio::spawn(async move {
+            for send in vec![send.clone(); FRAME_COUNT] {
+                tokio::spawn(async move { send() });
+            }
+            std::future::pending::<()>().await
+        });
+        assert_eq!(counts.recv().await, Some(FRAME_COUNT));
+    }
 }

@@ -288,6 +288,10 @@ impl RecordWriter for EncryptedHalf<OwnedWriteHalf> {
         }
         .boxed()
     }
+
+    fn has_cost_per_record(&self) -> bool {
+        true
+    }
 }
 
 #[cfg(test)]

@@ -57,6 +57,11 @@ pub(crate) trait RecordReader: Send {
 
 pub(crate) trait RecordWriter: Send {
     fn write_record(&mut self, record: Vec<u8>) -> BoxFuture<'_, io::Result<()>>;
+
+    /// Whether each record costs a system call and a packet.
+    fn has_cost_per_record(&self) -> bool {
+        false
+    }
 }
 
 pub(crate) fn create_invalid_data_error(message: impl ToString) -> io::Error {
