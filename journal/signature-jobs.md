@@ -30,7 +30,7 @@ In the first and third rounds the host took more of the cores' time from both, a
 | Tick to certificate, p50 in ms | 345; 118; 329 | 151; 105; 143 |
 
 So the verifiers take 0.76 of the CPU time by the medians, and 0.82 in the quietest pair, where the collators take 6% more. A limit of 16,384 then gained 2% to 8% per signature
-in the kernel's benchmark, and 32,768 nothing clear. The gain of the waiting alone was not measured.
+in the kernel's benchmark, and 32,768 nothing clear until [buckets were sorted](sorted-buckets.md). The gain of the waiting alone was not measured.
 
 ## Forgeries from clients: the target of 0.85 is missed
 

@@ -31,7 +31,7 @@ The sorting alone gave ratios of 0.93 to 0.94 at 16,384. The rest came from the 
 A check of 100 signatures, such as a block's votes, takes 25 µs longer with AVX-512.
 
 In a verifier at 400,000 payments/s on the same machine, signatures fell from 1,065 and 1,064 ns per payment to 1,003 and 990, in alternated runs that also had the reused buffer of points. That is half of the benchmark's gain:
-jobs averaged 5,700 signatures, and the loop's profile shows no cache misses. Jobs may now grow to 32,768, and by 128 per millisecond of slack instead of 80. That takes effect above 320,000 payments/s, and was not measured in a verifier.
+jobs averaged 5,700 signatures, and the loop's profile shows no cache misses. Jobs may now grow to 32,768, and by 128 per millisecond of slack instead of 80. That takes effect above 320,000 payments/s. At 400,000 its gain was within the noise of two further pairs of runs.
 
 ## What stands in the way
 
