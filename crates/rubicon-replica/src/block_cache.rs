@@ -8,7 +8,7 @@ use std::{
 use parking_lot::Mutex;
 use rubicon_engine::{Application, Block};
 use rubicon_shard::Finality;
-use rubicon_types::QueueDiff;
+use rubicon_types::{Header, QueueDiff, ShardId, Slice};
 
 use crate::prepared_block::PreparedBlock;
 
@@ -41,6 +41,8 @@ pub(crate) struct BlockCache<A: Application> {
     recent: Mutex<VecDeque<Arc<FinalBlock<A>>>>,
     /// By height: the diffs of the last blocks that have left `recent`.
     recent_diffs: Mutex<BTreeMap<u64, QueueDiff>>,
+    /// The last block that this replica built, which need not be final.
+    built: Mutex<Option<Arc<Block<A::Executor>>>>,
     /// The last blocks read from the log. The lock makes the readers of one block's slices decode it once.
     decoded: tokio::sync::Mutex<VecDeque<Arc<FinalBlock<A>>>>,
 }
@@ -51,6 +53,7 @@ impl<A: Application> BlockCache<A> {
             is_verifier,
             recent: Mutex::default(),
             recent_diffs: Mutex::default(),
+            built: Mutex::default(),
             decoded: Default::default(),
         }
     }
@@ -71,6 +74,19 @@ impl<A: Application> BlockCache<A> {
         }
         // A decoded block holds its whole diff, which must not stay after its readers have finished.
         let _expired = (self.decoded.try_lock().ok()).and_then(|mut decoded| decoded.pop_front());
+    }
+
+    pub fn replace_built_block(&self, block: Arc<Block<A::Executor>>) {
+        // Freed after the lock is released.
+        let _previous = self.built.lock().replace(block);
+    }
+
+    /// The slice for `destination` of the final block with `header`, if that is the last one built here.
+    pub fn find_built_slice(&self, header: &Header, destination: ShardId) -> Option<Slice> {
+        let built = self.built.lock();
+        let diff = &built.as_ref()?.diff;
+        let is_same = (diff.root(), diff.destinations()) == (header.diff_root, header.destinations);
+        diff.get_slice(destination).filter(|_| is_same).cloned()
     }
 
     pub fn get_recent_block(&self, height: u64) -> Option<Arc<FinalBlock<A>>> {

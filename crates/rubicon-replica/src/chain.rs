@@ -197,6 +197,7 @@ impl<A: Application> SharedChain<A> {
         let header = Arc::new(block.header.clone());
         let prepared = PreparedBlock::new(block, std::mem::take(&mut chain.open_batches));
         self.blocks.log.store_block(&prepared);
+        (self.blocks.cache).replace_built_block(prepared.block.clone());
         chain.pending.push_back(prepared);
         Ok(Some(header))
     }

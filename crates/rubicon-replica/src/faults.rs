@@ -28,6 +28,10 @@ impl SliceFaults {
         *self.0.write() = faults;
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.read().is_empty()
+    }
+
     /// Whether a delivery reaches the shard. Waits while the delivery is held.
     pub async fn pass_delivery(
         &self,

@@ -88,9 +88,15 @@ pub(crate) async fn load_segment<A: Application>(
         busy_peers: BTreeSet::new(),
     };
     let keeps_slices = shard.keeps_recent_data();
-    for (index, header) in load.headers.iter().enumerate().filter(|_| keeps_slices) {
-        load.slices[index] = shard.log.read_inbound_slice(header).await;
-        load.missing_count -= usize::from(load.slices[index].is_some());
+    let has_faults = !shard.process.slice_faults.is_empty();
+    for (slice, header) in load.slices.iter_mut().zip(&load.headers) {
+        // Waiting for each local source to finalize its block would take a timer and a wakeup per pair of shards.
+        let source = local_sources.get(&header.shard).filter(|_| !has_faults);
+        *slice = source.and_then(|source| source.cache.find_built_slice(header, shard.id));
+        if slice.is_none() && keeps_slices {
+            *slice = shard.log.read_inbound_slice(header).await;
+        }
+        load.missing_count -= usize::from(slice.is_some());
     }
     let (mut round, mut archive_request_at_ms) = (0, MonotonicMs::ZERO);
     while load.missing_count > 0 {
