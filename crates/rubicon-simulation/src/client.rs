@@ -258,8 +258,9 @@ impl Cluster {
             let cluster = self.clone();
             self.runtime.spawn("client", async move {
                 let mut queue = SendQueue::new(cluster.chain.chain_id, Predecessors::default());
-                loop {
-                    cluster.run_stream(shard, &mut queue).await;
+                // Random choices could try one silent collator many times in a row.
+                for turn in cluster.draw_number(0..=255) as usize.. {
+                    cluster.run_stream(shard, turn, &mut queue).await;
                     cluster.sleep_ms(FLUSH_INTERVAL_MS).await;
                 }
             });
@@ -281,10 +282,11 @@ impl Cluster {
         node.admissions.find_admission(shard)
     }
 
-    /// Sends the unanswered payments of `shard` in order, and returns when the stream fails.
-    async fn run_stream(&self, shard: ShardId, queue: &mut SendQueue) -> Option<()> {
-        let runtime = &self.runtime;
-        let admission = self.choose_admission(shard)?;
+    /// Sends the unanswered payments of `shard` in order to the collator whose `turn` it is, and returns when the stream fails.
+    async fn run_stream(&self, shard: ShardId, turn: usize, queue: &mut SendQueue) -> Option<()> {
+        let (runtime, collators) = (&self.runtime, self.chain.list_collators(shard));
+        let collator = collators[turn % collators.len()];
+        let admission = self.get_node(collator)?.admissions.find_admission(shard)?;
         let (mut sender, mut receiver) = runtime
             .timeout(CALL_TIMEOUT, admission.open_session(0))
             .await?
