@@ -27,6 +27,7 @@ So each piece now hashes the levels with at least 50,000 nodes, which leaves 293
 
 - The first lookup requested 384 cache lines in a burst, and then stalled on them as if it had not. With real loads in place of the prefetches, the stall moved to those loads, and shrank.
   I conclude that the processor drops most prefetches of a burst. One per iteration, ten iterations ahead, cut the index's time in the profile from 124 to 56 ns.
+  On Zen 5 a prefetch blocks instead, and [ten iterations are too few](#limits).
 - I expected the state to matter most. The profile is flat instead: hashing 170 ns, execution 130, lookups 130, copying 85, planning 95, and a dozen items of 10 to 20.
 
 ## Not built
@@ -35,5 +36,81 @@ So each piece now hashes the levels with at least 50,000 nodes, which leaves 293
 |---|---|---|
 | Credits of 16 bytes, without id, sender, logical time or address order | 60 to 100 ns | Open ranges search a slice by address, a bounce needs the sender, and a trace proves each credit's content. Every reader of slices would change |
 | No `groups_hash` | 10 ns more | A restart checks its groups against it, and it alone binds a trace's inbound messages |
-| Passing a batch's account indexes on to the engine | Up to 130 ns | The indexes would have to travel through payments and slices. It is the largest remaining step |
-| Blocks that share their batches' externals | 30 ns | Changes every reader of a block |
+| Outcome leaves of 64 bytes | 10 ns | Changes every SDK's proofs |
+
+## In a real verifier
+
+Those changes showed [no gain in a real verifier](twenty-validators-at-saturation.md). So I profiled one at 392ac8b6: the only validator of 64 shards, with 5 million accounts and 300,000 payments/s, on a shared Zen 5.
+
+| Of 4,890 ns per payment | | In `validator_loop`? |
+|---|---|---|
+| Signatures and payment ids | 1,080 | Only ids |
+| Kernel | 840 | No |
+| Serving slices: one binary search per message, and the encoding | 540 | No |
+| Answering owners' index queries, without prefetching | 490 | No |
+| Decoding and building blocks | 1,270 | Most of it, in 630 |
+| The rest: async tasks, network, log, and their allocations | 670 | No |
+
+**The benchmark's time was an eighth of the process's.** It also has none of the costs that came with the same formats: restoring recipients from their indexes, resolving senders, and the two serving rows, which divide by the number of validators.
+Page faults and huge pages were not the cause: 99.7% of the anonymous memory was in huge pages, and page zeroing took under 40 ns.
+
+### Limits
+
+| Measured with a C loop over 256 MiB of huge pages, on that machine | ns |
+|---|---|
+| A random read that nothing overlaps | 180 to 240 |
+| One that is prefetched 8, 16, 32 and 64 iterations ahead | 12.4, 9.8, 6.7, 4.5 |
+| A cache line of a sequential pass | 2.5 |
+
+A payment needs about 12 BLAKE3 compressions of 9 ns, 8 random reads and 25 sequential lines. That is 210 ns before any other instruction.
+
+### What each change gains
+
+`validator_loop`, with the binaries of a row running at the same time, three times. No format changed.
+
+| Change | Before, ns per payment | After |
+|---|---|---|
+| Externals run in input order, in one loop without slots, unless threads share them. A batch passes on its senders' indexes, and blocks share its externals. One radix sort orders all outgoing messages, and the slices' hashes share SIMD lanes for their parents | 601, 629, 658 | 454, 465, 497 |
+| Prefetching 48 iterations ahead; no overlapping copies of an address, which stalled store forwarding; fewer allocations in the outcome tree | 472, 478, 504 | 448, 451, 468 |
+| **Both** | **635, 667, 678** | **448, 451, 468** |
+| Both, with 16 million accounts per shard and uniform traffic | 1,114, 1,393, 1,413 | 843, 1,071, 1,091 |
+
+In the real verifier, by one profile each:
+
+| Change | Before | After |
+|---|---|---|
+| A slice's binary searches advance together, over a prefetched array | 430 | 215 |
+| Index queries use the pipelined lookup | 333 | 104 |
+| A batch's recipients are read in one loop over all shards' mapped files, without locks. With the senders' reads | 124 | 83 |
+
+All of it alone on 392ac8b6, on a quiet 32-core machine with AVX2, in three alternated runs at 0.4 of `peak.toml`'s duration. These runs also had [the shortcut for local slices](#local-slices).
+
+| | 392ac8b6 | After |
+|---|---|---|
+| `peak.toml`: a verifier's µs per payment | 7.9, 8.1, 8.3 | 7.6, 7.6, 7.9 |
+| `peak.toml`: the collators' | 36.3, 36.5, 37.6 | 36.3, 36.6, 37.4 |
+| Two validators, offered 600,000/s: a verifier's samples outside the kernel and `rubicon-crypto`, over those inside that crate | 0.63, 0.65, 0.65 | 0.52, 0.52, 0.53 |
+
+That is 2.2 µs in place of 2.6 to 2.8 on that machine, where half of all slices and queries fall on each verifier. The reads of addresses gained nothing there: 105 ns against 88.
+
+### Local slices
+
+For each tick, a verifier of 64 shards started 4,096 futures, each of which waited until a local source had finalized its block. It now takes the slice from the source's last built block, if that has the
+final header's `diff_root`. The profile had about 70 ns in those futures and in the ones that serve slices. I did not measure the change alone.
+
+It shifted one scenario's random numbers, and the simulated client then drew a paused collator six times in a row. That client now takes the collators in turn.
+
+### What failed
+
+| Attempt | Result |
+|---|---|
+| A table of buffers without a branch on whether an account is new | 403, 459, 474 ns against 448, 455, 458. The library's table stays |
+| Compiling the engine for x86-64-v3 | 452, 468, 470 against 458, 468, 501 |
+| In a large shard, storing and hashing 512 sorted accounts at a time, so that their pages stay in the TLB | 1,148, 1,173, 1,174 against 843, 1,071, 1,091 |
+
+### What stands in the way
+
+The target was under 1 µs for everything but signatures and the network. Decoding and building alone still take about 1,000 ns in the profiled verifier, whose blocks have 2,800 payments. Hashing has 220 of them,
+address lookups 130, decoding 120, the state's changes 120, planning 80, allocation 75 and execution 70. The same functions are up to twice as slow as in `validator_loop`, presumably because the signature jobs between them evict their data.
+
+In a large shard, two thirds of the lookups' samples are on prefetch instructions, even for lines that were just read. I infer that nested page walks bind there, since the host need not back a guest's huge page with one.
