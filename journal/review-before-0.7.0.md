@@ -53,3 +53,11 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | 88ab4e9e | An express batch has no sender of a running check, and passes no ready payment of its counter, nor a restored one |
 | c5dd1a40 | With stepped clocks, the checker lets the unsigned `certified_at_ms` follow an answer by 100 ms more. The comparison of master heights is unchanged, so an early `settled` is still found |
 | Optimistic proposals | `Verification` waits until each optimistic block is stored, and a leader selects from the same event. Only a committee of all validators qualifies. Ancestors and repeated proposals are notarized, and no rule reads the unverified `signers` |
+| 90658af4 | A mapped view's count is at most its mapping's length. The batch's hash still covers the unchecked addresses, and `decode_block` checks every root |
+| 3d4843cb | A block counts as lost only after denials, also from the peers that were unreachable |
+| a6488a94 | The locks are taken in one order, and the early first snapshot needs a synced node |
+| b3b498f6 | A credit links only to a payment in its own partition, which has the same format. Only immutable rows are written without a sequence number |
+| fcd94c1a | A sync and a stop wake the writer directly, so pacing delays no acknowledgement |
+| 76135a18 | The short path reads at most the 57 bits that it loaded |
+| 31ad9bbd | Each reused point is overwritten or fails the check. A hash buffer is reused only for equal lengths |
+| The batch codec (8e98a0f1) | Each row consumes at least 64 bytes, its counts are at most 255, and the expanded size is checked after it |
