@@ -310,7 +310,7 @@ fn download_over_a_slow_link_outlasts_two_prunings_of_its_provider() {
                     .into_iter()
                     .for_each(|id| cluster.fabric.set_uplink_rate(id, rate))
             };
-            set_rate(Some(700_000));
+            set_rate(Some(500_000));
             cluster.inject_fault(&[joiner], Fault::WipeDisk, 1).await;
             wait_until_ready(cluster, joiner, 40_000).await;
             set_rate(None);
