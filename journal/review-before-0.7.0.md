@@ -61,3 +61,8 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | 76135a18 | The short path reads at most the 57 bits that it loaded |
 | 31ad9bbd | Each reused point is overwritten or fails the check. A hash buffer is reused only for equal lengths |
 | The batch codec (8e98a0f1) | Each row consumes at least 64 bytes, its counts are at most 255, and the expanded size is checked after it |
+| 01a55423 | A batch of addresses passes only if all 64 products are squares other than zero, and a failure only repeats the single tests. An extension's position follows from its group's mask |
+| 97954f69, 807a8be9 | They change only the size of a block or a batch |
+| 36195da7 | An old state is verified to its last chunk before any balance is written |
+| a7d629fb | The cache's key is the header's hash, and a failed load is not cached |
+| 6ab11d00, ae75076c | The frames keep their order, and a record its size limit |
