@@ -11,7 +11,7 @@ use crate::{
     batch::BASE_POINT,
     decompression::decompress_by_roots,
     field::Field,
-    point::Points,
+    point::{Points, ProjectiveAddend},
     scalar::{ProductSum, Scalar, add_multiple},
     sha512::ChallengeHasher,
     simd::{Arithmetic, MAX_LANE_COUNT, Vector},
@@ -159,7 +159,7 @@ fn sum_lanes<F: Field<Vector: Vector>>(lanes: &[Vec<Term>], points: &[StoredAdde
             *(lanes.get(lane).and_then(|terms| terms.get(index))).unwrap_or(&padding)
         })
     }));
-    // The multiples 0 to 8 of each point.
+    // The multiples 0 to 8 of each point, as addends.
     let mut tables = vec![StoredPoint::default(); columns.len() * TABLE_LENGTH * lane_count];
     for (terms, table) in columns
         .iter()
@@ -168,10 +168,16 @@ fn sum_lanes<F: Field<Vector: Vector>>(lanes: &[Vec<Term>], points: &[StoredAdde
         let addend = load_addend::<F>(|lane| &points[terms[lane].0]);
         let mut multiple = Points::create_identity();
         for (factor, entries) in table.chunks_mut(lane_count).enumerate() {
-            if factor > 0 {
-                multiple = multiple.add_affine(&addend, 0);
+            match factor {
+                0 => {}
+                1 => multiple = Points::from_addend(&addend, 0),
+                _ => multiple = multiple.add_affine(&addend, 0),
             }
-            store_points(&multiple, entries, |lane| lane);
+            store_points(
+                &multiple.to_projective_addend().to_coordinates(),
+                entries,
+                |lane| lane,
+            );
         }
     }
     let mut sum = Points::<F>::create_identity();
@@ -189,7 +195,10 @@ fn sum_lanes<F: Field<Vector: Vector>>(lanes: &[Vec<Term>], points: &[StoredAdde
                     #[inline(always)]
                     |lane| &table[magnitudes[lane] * lane_count + lane],
                 );
-                sum = sum.add_or_subtract(&multiples, negated_lanes);
+                sum = sum.add_projective(
+                    &ProjectiveAddend::from_coordinates(multiples),
+                    negated_lanes,
+                );
             }
         }
     }

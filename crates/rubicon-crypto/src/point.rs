@@ -244,6 +244,31 @@ impl<F: Field> Points<F> {
     }
 }
 
+impl<F: Field> ProjectiveAddend<F> {
+    /// Its four factors in place of coordinates, for storage.
+    #[inline(always)]
+    pub fn to_coordinates(&self) -> Points<F> {
+        let Self(addend, z) = self;
+        Points {
+            x: addend.sum,
+            y: addend.difference,
+            z: *z,
+            t: addend.product,
+        }
+    }
+
+    /// The inverse of [`Self::to_coordinates`].
+    #[inline(always)]
+    pub fn from_coordinates(Points { x, y, z, t }: Points<F>) -> Self {
+        let addend = Addend {
+            sum: x,
+            difference: y,
+            product: t,
+        };
+        Self(addend, z)
+    }
+}
+
 impl<F: Field> Addend<F> {
     /// The sum and the difference. Negating a point swaps them, and negates its product.
     #[inline(always)]
