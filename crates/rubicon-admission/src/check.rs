@@ -55,18 +55,21 @@ impl<X> Check<X> {
 }
 
 pub(crate) struct CheckedBatch<X> {
-    /// The final block whose state was read. `None` if the replica has no state.
+    /// The final block whose state was read. `None` if the replica has no usable state.
     pub state_block: Option<BlockSummary>,
     pub checks: Vec<Check<X>>,
 }
 
-/// Passes the locked state to `read_accounts`, and returns the height and time of its final block.
+/// Passes the locked state to `read_accounts`, which returns whether it found all of them. Returns the
+/// height and time of the final block, unless a damaged address may have hidden an account.
 pub(crate) async fn read_final_state<A: Application>(
     shard: &ShardHandle<A>,
-    read_accounts: impl FnOnce(&ShardState<A::Executor>),
+    read_accounts: impl FnOnce(&ShardState<A::Executor>) -> bool,
 ) -> Option<BlockSummary> {
     let state = shard.lock_state().await?;
-    read_accounts(&state);
+    if !read_accounts(&state) {
+        state.check_damage().ok()?;
+    }
     let header = state.final_header();
     Some(BlockSummary {
         height: header.height,
@@ -116,6 +119,7 @@ async fn check_batch<A: Application>(
                 (check.overtaken_counters).retain(|counter| *counter != summary.sender);
             }
         }
+        accounts.iter().all(Option::is_some)
     };
     let state_block = read_final_state(&context.shard, read_senders).await;
     for check in &mut checks {

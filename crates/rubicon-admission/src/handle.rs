@@ -167,7 +167,7 @@ impl<A: Application> Admission<A> {
         Err(not_synced)
     }
 
-    /// Returns `None` if the replica has no state.
+    /// Returns `None` if the replica has no usable state.
     async fn create_lookup_key(&self, query: &PaymentQuery<ExternalOf<A>>) -> Option<LookupKey> {
         let external = match query {
             PaymentQuery::Id(id) => return Some(LookupKey::Id(*id)),
@@ -178,6 +178,7 @@ impl<A: Application> Admission<A> {
             let account = state.get_final_account(&A::Executor::get_sender(external));
             let account = account.as_ref();
             next_sequence = account.map(|account| A::get_next_sequence(account, external));
+            account.is_some()
         })
         .await?;
         Some(LookupKey::External {

@@ -335,6 +335,7 @@ impl<A: Application> AdmissionPipeline<A> {
             let chain_time_ms = state.final_header().chain_time_ms;
             balance = A::read_sender(engine.executor(), account.as_ref(), external, chain_time_ms)
                 .map_or(0, |sender| sender.balance);
+            account.is_some()
         })
         .await;
         let counter = A::Executor::get_sequence_owner(external);

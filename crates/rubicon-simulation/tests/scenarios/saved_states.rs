@@ -2,6 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use rubicon_admission::PaymentQuery;
+use rubicon_client::proto::PaymentStatus;
+use rubicon_ledger::{Action, PaymentContent};
 use rubicon_replica::ReplayError;
 use rubicon_simulation::{ChainParameters, Cluster, Fault, Traffic, run_scenario};
 use rubicon_store::{Disk, MemoryDisk};
@@ -12,7 +15,7 @@ use crate::{
     batches::open_stored_chain,
     create_pruning_parameters,
     sync::{wait_for_pruning, wait_until_ready},
-    warm_up,
+    wait_for_answer, warm_up,
 };
 
 const ACCOUNT_COUNT: usize = 12_000;
@@ -264,6 +267,40 @@ fn addresses_that_are_damaged_while_a_replica_runs_are_fetched_again() {
             assert_eq!(cluster.get_event_count(INSTALLATION), 0);
         });
     }
+}
+
+/// A lookup misses the account of a damaged address, and a missing sender has used no sequence number.
+#[test]
+fn damaged_address_of_a_sender_makes_no_settled_payment_expired() {
+    run_with_change_files(1, async |cluster| {
+        cluster.stop_traffic();
+        let key = &cluster.chain.accounts[SOURCE.index()][0];
+        let action = Action::SetForwarding {
+            target: key.address(),
+            share_basis_points: 0,
+        };
+        let content = PaymentContent {
+            expires_at_ms: cluster.runtime.now_ms() + 4_000,
+            ..cluster.create_content(key, action)
+        };
+        let payment = cluster.submit_content(&content, key);
+        wait_for_answer(cluster, payment, PaymentStatus::Settled, 4_000).await;
+        cluster.sleep_ms(5_000).await;
+        let owner = cluster.get_owner(SOURCE);
+        damage_file(&cluster.get_disk(owner), ADDRESS_FILE, usize::MAX, 32);
+        let admissions = cluster.get_node(owner).unwrap().admissions;
+        let query = PaymentQuery::Payment(cluster.sign_content(&content, key));
+        let admission = admissions.find_admission(SOURCE).unwrap();
+        let status = (admission.get_status(&query).await).map(|result| result.status());
+        assert_event(cluster, "address file is damaged");
+        assert!(
+            matches!(
+                status,
+                Err(_) | Ok(PaymentStatus::Debited | PaymentStatus::Settled)
+            ),
+            "{status:?}"
+        );
+    });
 }
 
 #[test]
