@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use rubicon_engine::{
-    Block, BlockInputs, Cost, DECLARATION_EXCEEDED, Engine, Executor, InboundQueue, InboundSlice,
-    Outbox, PlainAccount, QueueInputs, Segment, ShardState, SizeBounds, SlotContext,
+    Block, BlockInputs, Cost, DECLARATION_EXCEEDED, Engine, Executor, ExternalBatch, InboundQueue,
+    InboundSlice, Outbox, PlainAccount, QueueInputs, Segment, ShardState, SizeBounds, SlotContext,
     derive_size_bounds,
 };
 use rubicon_types::{
@@ -201,6 +201,38 @@ fn accounts_that_externals_create_have_the_same_order_in_any_pieces() {
     (engine.add_queue(&mut state, inputs, &InboundQueue::new(), None)).unwrap();
     let block = engine.finish_block(&mut state, None).unwrap();
     assert_eq!(block.record, build_first_block(&externals).0.record);
+}
+
+#[test]
+fn known_missing_and_too_high_sender_indexes_build_the_same_block() {
+    let accounts = [1, 2, 3].map(|byte| (Address([byte; 32]), PlainAccount::default()));
+    let build_record = |indexes: [Option<u32>; 3]| {
+        let (engine, mut state) = (
+            create_shard().0,
+            ShardState::from_genesis_accounts(SHARD, accounts),
+        );
+        let (externals, mut indexes) = (
+            vec![[SEND_COUNT, 3], [SEND_COUNT, 1], [SEND_COUNT, 3]],
+            indexes.into_iter(),
+        );
+        let batch = ExternalBatch::with_sender_indexes(externals, |_| indexes.next()?);
+        engine.start_block(&mut state, 1).unwrap();
+        engine.add_batch(&mut state, &batch, None).unwrap();
+        let inputs = QueueInputs {
+            master_ref: 0,
+            work_budget: u64::MAX,
+        };
+        (engine.add_queue(&mut state, inputs, &InboundQueue::new(), None)).unwrap();
+        engine.finish_block(&mut state, None).unwrap().record
+    };
+    let expected = build_record([None; 3]);
+    for indexes in [
+        [Some(2), Some(0), Some(2)],
+        [Some(2), None, None],
+        [Some(3), Some(0), Some(3)],
+    ] {
+        assert_eq!(build_record(indexes), expected, "{indexes:?}");
+    }
 }
 
 #[test]
