@@ -67,6 +67,15 @@ A faulty validator and an owner together can fail a view, so a failure suspends 
 
 The gain is the execution time, so a light load gains nothing. It has not run on separate machines.
 
+The same with `--validators 150 --duration-s 27 --work-per-ms 7`. Cells are the payments' p99 while the site fails, is down, and returns:
+
+| Owners skip follow-up blocks of up to | Virginia | Oregon | Frankfurt | Tokyo | São Paulo |
+|---|---|---|---|---|---|
+| A quarter of the shards | 3,119; 1,851; 1,707 | 2,826; 1,844; 1,734 | 2,535; **2,070**; 1,709 | 2,820; 1,738; 1,699 | 2,866; 1,964; 1,707 |
+| None | Not run | Not run | 2,484; 1,871; 1,725 | Not run | 2,478; 1,743; 1,712 |
+
+The chosen eighth skips one shard of these ten and no pair, and has not run at this size. With five shards and no skipping, Frankfurt's loss gave 2,426: three shards are then "three quarters", so ticks are often split. No gap exceeded 2,249 ms.
+
 Ten validators and eight shards, with syncs of 40 ms. Cells are the longest time to finality of the other shards, at the first process, in ms:
 
 | Owners withhold their blocks | Tick votes | The leader stores, without receipts | Receipts |
@@ -79,8 +88,8 @@ So a bare quorum of distant validators costs 40 to 60 ms more than it did, becau
 
 ## Surprises
 
-- **A straggler delayed every shard through the early `master_ref`.** Owners named the height of its follow-up block, and waited up to 250 ms for it: 760 and 820 ms in the last column. They now skip a proposal with at most a quarter of the shards.
-  That straggler's own credits then miss a block.
+- **A straggler delayed every shard through the early `master_ref`.** Owners named the height of its follow-up block, and waited up to 250 ms for it: 760 and 820 ms in the last column. They now skip a proposal with at most an eighth of the shards.
+  That straggler's own credits then miss a block. The first limit, a quarter, also skipped a whole distant site, which the table of 150 validators shows. The owners of over an eighth together can still cause that wait.
 - A verifier dropped a block as soon as its owner sent another for that height. After the receipts, that alone would have failed a view.
 - **`slow_votes_do_not_shrink_the_window_below_a_light_load` failed with some changes of the messages.** An attempt timed out three ticks after its tick, although it had waited two for its `master_ref`. It then became final all the same,
   its owner lost three later blocks to it, and 974 payments were refused. The verifiers now have two ticks from that height's finality.

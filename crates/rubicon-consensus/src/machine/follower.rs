@@ -128,7 +128,7 @@ impl Follower {
     }
 
     /// The height of the last proposal that extends the head. Each must be of a view that has begun,
-    /// or follow its parent's, so the leader of a later view cannot raise the result. A block with at most a quarter
+    /// or follow its parent's, so the leader of a later view cannot raise the result. A block with at most an eighth
     /// of the shards is skipped: owners wait for a height that they name, so one straggler would delay them all.
     fn find_proposed_height(&self, context: &Context) -> Option<u64> {
         let state = &context.head.state;
@@ -141,7 +141,7 @@ impl Follower {
             };
             if tips.iter().any(is_parent) {
                 tips.push((view, block.height, *hash));
-                if 4 * block.headers.len() > state.shards.len() {
+                if 8 * block.headers.len() > state.shards.len() {
                     proposed_height = proposed_height.max(Some(block.height));
                 }
             }

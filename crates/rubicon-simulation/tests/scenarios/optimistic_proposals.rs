@@ -14,9 +14,9 @@ use crate::{leaders::record_fault, warm_up};
 /// Any late shard costs the others 25 ms at the voters, and a third of the longest round trip at the leader.
 const STRAGGLER_DELAY_MS: u64 = 25 + 260 / 3;
 
-fn run_world(work_per_ms: u64, scenario: impl AsyncFnOnce(&Cluster)) {
+fn run_world(shard_count: u8, work_per_ms: u64, scenario: impl AsyncFnOnce(&Cluster)) {
     let parameters = ChainParameters {
-        shard_count: 8,
+        shard_count,
         validator_count: 10,
         committee_size: 10,
         site_round_trips_ms: ChainParameters::create_world_sites(),
@@ -41,7 +41,7 @@ fn run_world(work_per_ms: u64, scenario: impl AsyncFnOnce(&Cluster)) {
 /// Execution takes almost half of a tick.
 #[test]
 fn payments_settle_within_two_seconds_without_the_most_central_site() {
-    run_world(7, async |cluster| {
+    run_world(8, 7, async |cluster| {
         let lost_nodes = cluster.chain.list_site_nodes(0);
         let measure_latency = async {
             cluster.sleep_ms(11_000).await;
@@ -66,43 +66,48 @@ async fn measure_max_age_ms(cluster: &Cluster, first_shard: usize) -> u64 {
     max_age_ms
 }
 
-/// The owners of the first shards send their headers, but withhold their blocks from the validators in the
+/// The owners of the first eighth of the shards send their headers, but withhold their blocks from the validators in the
 /// respective list.
 fn withhold_blocks(excluded_validators: &'static [&'static [u16]], max_delay_ms: u64) {
-    run_world(SimulatedCpu::default().work_per_ms, async |cluster| {
-        // The receipts are then well ahead of the tick votes.
-        let sync_delay = Duration::from_millis(40);
-        for id in cluster.chain.list_verifiers(ShardId(0)) {
-            cluster.get_disk(id).set_sync_delay(sync_delay..=sync_delay);
-        }
-        let healthy_age_ms = measure_max_age_ms(cluster, 0).await;
-        let filter_cluster = cluster.clone();
-        cluster.set_filter(move |delivery| {
-            let is_withheld = matches!(delivery.channel, Channel::Batch | Channel::Proposal)
-                && (Proposal::deserialize(&mut &delivery.payload[..]).ok())
-                    .and_then(|proposal| excluded_validators.get(proposal.shard.index()))
-                    .zip(filter_cluster.chain.get_validator(delivery.recipient))
-                    .is_some_and(|(validators, recipient)| validators.contains(&recipient));
-            (!is_withheld).then_some(delivery.payload)
-        });
-        let get_nullified_count = || cluster.get_event_count("master view nullified");
-        let (nullified_count, first_height) =
-            (get_nullified_count(), cluster.get_master_state().height);
-        let age_ms = measure_max_age_ms(cluster, excluded_validators.len()).await;
-        cluster.clear_filter();
-        let master = cluster
-            .get_node(cluster.chain.list_nodes()[0])
-            .unwrap()
-            .master;
-        let blocks = (first_height..).map_while(|height| master.get_block(height));
-        let counts = blocks.map(|entry| entry.block.list_optimistic_blocks().count());
-        assert!(counts.filter(|&count| count > 0).count() >= 20);
-        assert_eq!(get_nullified_count(), nullified_count);
-        assert!(
-            age_ms <= healthy_age_ms + max_delay_ms,
-            "a shard's last final block was {age_ms} ms old, and at most {healthy_age_ms} ms before"
-        );
-    });
+    let shard_count = 8 * excluded_validators.len() as u8;
+    run_world(
+        shard_count,
+        SimulatedCpu::default().work_per_ms,
+        async |cluster| {
+            // The receipts are then well ahead of the tick votes.
+            let sync_delay = Duration::from_millis(40);
+            for id in cluster.chain.list_verifiers(ShardId(0)) {
+                cluster.get_disk(id).set_sync_delay(sync_delay..=sync_delay);
+            }
+            let healthy_age_ms = measure_max_age_ms(cluster, 0).await;
+            let filter_cluster = cluster.clone();
+            cluster.set_filter(move |delivery| {
+                let is_withheld = matches!(delivery.channel, Channel::Batch | Channel::Proposal)
+                    && (Proposal::deserialize(&mut &delivery.payload[..]).ok())
+                        .and_then(|proposal| excluded_validators.get(proposal.shard.index()))
+                        .zip(filter_cluster.chain.get_validator(delivery.recipient))
+                        .is_some_and(|(validators, recipient)| validators.contains(&recipient));
+                (!is_withheld).then_some(delivery.payload)
+            });
+            let get_nullified_count = || cluster.get_event_count("master view nullified");
+            let (nullified_count, first_height) =
+                (get_nullified_count(), cluster.get_master_state().height);
+            let age_ms = measure_max_age_ms(cluster, excluded_validators.len()).await;
+            cluster.clear_filter();
+            let master = cluster
+                .get_node(cluster.chain.list_nodes()[0])
+                .unwrap()
+                .master;
+            let blocks = (first_height..).map_while(|height| master.get_block(height));
+            let counts = blocks.map(|entry| entry.block.list_optimistic_blocks().count());
+            assert!(counts.filter(|&count| count > 0).count() >= 20);
+            assert_eq!(get_nullified_count(), nullified_count);
+            assert!(
+                age_ms <= healthy_age_ms + max_delay_ms,
+                "a shard's last final block was {age_ms} ms old, and at most {healthy_age_ms} ms before"
+            );
+        },
+    );
 }
 
 #[test]

@@ -225,9 +225,9 @@ fn create_branch(fixture: &Fixture, time_ms: u64, shard_counts: &[usize]) -> Vec
 }
 
 #[test]
-fn proposed_height_skips_a_block_with_a_quarter_of_the_shards() {
+fn proposed_height_skips_an_empty_block() {
     let mut fixture = Fixture::new(Process::Collator, 4);
-    for (view, block) in (1..).zip(create_branch(&fixture, START_MS, &[3, 1, 4])) {
+    for (view, block) in (1..).zip(create_branch(&fixture, START_MS, &[3, 0, 1])) {
         fixture.receive_leader_proposal(fixture.get_term_leader(view - 1), view, &block);
     }
     assert_eq!(fixture.take_proposed_heights(), [1, 3]);
