@@ -471,7 +471,15 @@ impl<X> Queue<X> {
         let (mut skipped_turns, mut retried_at_count) = (Vec::new(), 0);
         let mut excluded_turns = Vec::new();
         while batch.cost < max_cost && batch.has_work_left() {
-            let is_excluded = |id| selection.excludes_connection(&self.connections[&id]);
+            let is_excluded = |id| {
+                let connection = &self.connections[&id];
+                let next =
+                    (connection.sessions.front()).map(|(_, chunks)| &chunks[0].candidates[0]);
+                selection.excludes_queue(
+                    connection.external_count as u64,
+                    next.map(|next| next.arrived_ms),
+                )
+            };
             if let Some(turn) = self.schedule.skip_turn(is_excluded) {
                 excluded_turns.push(turn);
                 continue;

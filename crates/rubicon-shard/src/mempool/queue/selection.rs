@@ -2,8 +2,6 @@
 
 use rubicon_types::MonotonicMs;
 
-use super::Connection;
-
 /// Which connections get their turns in a batch. A *short* queue has at most `max_length` externals.
 #[derive(Clone, Copy, Debug)]
 pub(in crate::mempool) enum Selection {
@@ -20,9 +18,8 @@ pub(in crate::mempool) enum Selection {
 }
 
 impl Selection {
-    /// Whether `connection`, whose turn it is, gets no turn in this batch.
-    pub(super) fn excludes_connection<X>(&mut self, connection: &Connection<X>) -> bool {
-        let length = connection.external_count as u64;
+    /// Whether a connection with `length` externals, of which the next arrived at `arrived_ms`, loses its turn.
+    pub(super) fn excludes_queue(&mut self, length: u64, arrived_ms: Option<MonotonicMs>) -> bool {
         match self {
             Self::All => false,
             Self::ShortQueues { max_length } => length > *max_length,
@@ -31,9 +28,8 @@ impl Selection {
                 total_length,
                 after_ms,
             } => {
-                let is_excluded = length <= (*max_length).min(*total_length)
-                    && (connection.sessions.front())
-                        .is_some_and(|(_, chunks)| chunks[0].candidates[0].arrived_ms > *after_ms);
+                let is_excluded =
+                    length <= (*max_length).min(*total_length) && arrived_ms > Some(*after_ms);
                 *total_length -= u64::from(is_excluded) * length;
                 is_excluded
             }
