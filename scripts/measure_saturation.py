@@ -30,8 +30,6 @@ class Case:
     bystander_receiver: str = UNIFORM
     recipient_count: int = 1
     class_fields: str = ""
-    # Signed payments per submission: a purchase has an authorization and a capture.
-    step_count: int = 1
     server_cores: int = 4
     # The case whose goodput this one is divided by.
     baseline: str = "ordinary"
@@ -42,7 +40,6 @@ CASES = {
     "new-recipients": Case(receiver='{ dist = "fresh" }'),
     "one-shard": Case(receiver=FLOODED_SHARD, bystander_receiver=OTHER_SHARD),
     "bad-signatures": Case(class_fields="bad_signatures = 0.02"),
-    "cards": Case(rate=100_000, class_fields="capture_delay_s = 2", step_count=2),
     "one-sender": Case(rate=1_000, sender=ONE_ACCOUNT, recipient_count=255),
     "two-cores": Case(rate=100_000, server_cores=2, baseline="two-cores"),
     "two-cores-flooded": Case(rate=500_000, server_cores=2, baseline="two-cores"),
@@ -92,10 +89,10 @@ def run_case(arguments, name, free_cpu_sets):
 
 
 def get_goodput(name, report):
-    """Settled transfers per second; purchases per second for cards."""
+    """Settled transfers per second."""
     case = CASES[name]
     settled_per_s = report["phases"][-1]["settled_per_s"]
-    return (settled_per_s - 2 * BYSTANDER_RATE) * case.recipient_count / case.step_count
+    return (settled_per_s - 2 * BYSTANDER_RATE) * case.recipient_count
 
 
 def format_row(name, reports):
