@@ -1,4 +1,4 @@
-//! Keeps a shard's address file complete and intact.
+//! Keeps a shard's address file complete, intact and cached.
 //!
 //! A restart reads no address. The engine finds a damaged one when it uses it, and then builds and
 //! applies no block until its chunk has been fetched again. A scrub finds the others.
@@ -22,6 +22,11 @@ const MIN_SCRUB_PAUSE: Duration = Duration::from_secs(60);
 const MAX_SCRUB_PAUSE: Duration = Duration::from_secs(86_400);
 /// The first scrub waits at most this long for the shard's next block.
 const MAX_RESUME_WAIT: Duration = Duration::from_secs(10);
+/// A file that leaves the page cache again within this time does not fit, so each further refill
+/// waits twice as long as the last.
+const MIN_CACHED_MS: u64 = 60_000;
+const MIN_REFILL_DELAY: Duration = Duration::from_secs(5);
+const MAX_REFILL_DELAY: Duration = Duration::from_secs(3_600);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 
 pub(crate) async fn keep_addresses<A: Application>(
@@ -30,7 +35,11 @@ pub(crate) async fn keep_addresses<A: Application>(
 ) {
     let scrub = async {
         wait_until_resumed(&chain, shard_watch).await;
-        scrub_addresses(&chain).await
+        tokio::select! {
+            biased;
+            never = scrub_addresses(&chain) => never,
+            never = keep_addresses_cached(&chain) => never,
+        }
     };
     let never = tokio::select! {
         biased;
@@ -71,6 +80,32 @@ async fn wait_until_resumed<A: Application>(
     shard.wait_for_status(|status| status.has_state).await;
     let resumption = shard.wait_for_status(|status| status.final_height > status.installed_height);
     (shard.process.runtime.timeout(MAX_RESUME_WAIT, resumption)).await;
+}
+
+/// Some hosts reclaim idle pages although they have free memory. The next load would read them back
+/// one by one (`journal/a-billion-accounts.md`).
+async fn keep_addresses_cached(chain: &SharedChain<impl Application>) -> Infallible {
+    let (shard, runtime) = (&chain.blocks, &chain.blocks.process.runtime);
+    let (mut refilled_at_ms, mut delay) = (None, MIN_REFILL_DELAY);
+    loop {
+        while !chain.files.addresses.is_evicted(shard.final_height()) {
+            shard.height_advanced.notified().await;
+        }
+        if refilled_at_ms.is_some_and(|time_ms| runtime.monotonic_ms() < time_ms + MIN_CACHED_MS) {
+            runtime.sleep(delay).await;
+            delay = MAX_REFILL_DELAY.min(2 * delay);
+        } else {
+            delay = MIN_REFILL_DELAY;
+        }
+        tracing::info!(
+            shard = shard.id.0,
+            "reading the addresses into the page cache"
+        );
+        let addresses = chain.files.addresses.clone();
+        // The store reports its own failure, and the process then stops.
+        let _ = runtime.run_blocking(move || addresses.refill_cache()).await;
+        refilled_at_ms = Some(runtime.monotonic_ms());
+    }
 }
 
 /// The first scrub also fills the page cache, with sequential reads.

@@ -8,7 +8,7 @@ use std::{
     fmt, io,
     sync::{
         Arc, Once, OnceLock,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicUsize, Ordering},
     },
 };
 
@@ -16,6 +16,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use rubicon_engine::{AddressStore, MappedAddresses};
 use rubicon_types::Address;
 use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     DiskFile, FileMapping, Result, Store, StoreError, completeness::sync_directory,
@@ -29,6 +30,14 @@ const MAX_BUFFERED_ADDRESSES: usize = 1 << 17;
 const PREFETCH_DISTANCE: usize = 48;
 /// A lookup of one in this many accounts tests whether its page is in the page cache.
 const CACHE_PROBE_INTERVAL: usize = 1021;
+/// After a miss, every lookup is tested until this many in a row are cached.
+const COLD_LOOKUP_COUNT: usize = 2048;
+/// The pages that [`AddressFile::is_evicted`] tests, and how many of them must be missing.
+const SAMPLED_PAGE_COUNT: usize = 32;
+const MIN_MISSING_PAGE_COUNT: usize = 2;
+/// The lookups themselves soon read a smaller file.
+const MIN_SAMPLED_BYTES: usize = 32 << 20;
+const REFILL_STEP_BYTES: usize = 1 << 20;
 
 /// One shard's address file. Its methods can block on the disk.
 pub struct AddressFile {
@@ -41,8 +50,8 @@ pub struct AddressFile {
     /// Held while the file is opened or written. It says whether a sync is due.
     write_lock: Mutex<bool>,
     content: RwLock<Content>,
-    /// Whether the last probe found a page outside the page cache.
-    is_cold: AtomicBool,
+    /// How many more lookups are each tested for a page outside the page cache.
+    cold_lookup_count: AtomicUsize,
     damage_reported: Notify,
 }
 
@@ -76,7 +85,7 @@ impl AddressFile {
             // An earlier run may have left unsynced addresses.
             write_lock: Mutex::new(true),
             content: RwLock::default(),
-            is_cold: AtomicBool::new(false),
+            cold_lookup_count: AtomicUsize::new(0),
             damage_reported: Notify::new(),
         }
     }
@@ -143,27 +152,56 @@ impl AddressFile {
         self.damage_reported.notified().await;
     }
 
-    /// Faults would read one page at a time. So if a probe misses the page cache, this requests all
-    /// of the pages at once.
+    /// Whether a sample, which `seed` selects, shows that part of a large file has left the page cache.
+    pub fn is_evicted(&self, seed: u64) -> bool {
+        let content = self.content.read();
+        let length = content.stored_count * ADDRESS_BYTES;
+        let Some(mapping) = (content.mapping.as_ref()).filter(|_| length >= MIN_SAMPLED_BYTES)
+        else {
+            return false;
+        };
+        let stride = length / SAMPLED_PAGE_COUNT;
+        let first_offset = xxh3_64(&seed.to_le_bytes()) as usize % stride;
+        let offsets = (first_offset..length).step_by(stride);
+        offsets.filter(|offset| !mapping.is_cached(*offset)).count() >= MIN_MISSING_PAGE_COUNT
+    }
+
+    /// Reads the whole file in order, which fills the page cache far faster than lookups do.
+    pub fn refill_cache(&self) -> Result<()> {
+        let length = self.lock_content().stored_count * ADDRESS_BYTES;
+        let Some(file) = self.file.get() else {
+            return Ok(());
+        };
+        (0..length as u64)
+            .step_by(REFILL_STEP_BYTES)
+            .try_for_each(|offset| {
+                let result = file.read_at(offset, REFILL_STEP_BYTES).map(drop);
+                self.report_failure(result.with_context("read", &self.file_name))
+            })
+    }
+
+    /// Faults would read one page at a time. So once a probe misses the page cache, this requests all
+    /// missing pages at once.
     fn start_cold_reads(
         &self,
         mapping: &FileMapping,
         offsets: impl Iterator<Item = usize> + Clone,
     ) {
-        let was_cold = self.is_cold.load(Ordering::Relaxed);
+        let mut remaining_count = self.cold_lookup_count.load(Ordering::Relaxed);
         let is_sampled = |offset: &usize| offset % CACHE_PROBE_INTERVAL == 1;
-        let is_cold = match was_cold {
-            true => offsets.clone().any(|offset| !mapping.is_cached(offset)),
-            false => {
-                (offsets.clone().find(is_sampled)).is_some_and(|offset| !mapping.is_cached(offset))
+        if remaining_count == 0
+            && (offsets.clone().find(is_sampled)).is_none_or(|offset| mapping.is_cached(offset))
+        {
+            return;
+        }
+        for offset in offsets {
+            remaining_count = remaining_count.saturating_sub(1);
+            if !mapping.is_cached(offset) {
+                mapping.start_read(offset, ADDRESS_BYTES);
+                remaining_count = COLD_LOOKUP_COUNT;
             }
-        };
-        if is_cold != was_cold {
-            self.is_cold.store(is_cold, Ordering::Relaxed);
         }
-        if is_cold {
-            offsets.for_each(|offset| mapping.start_read(offset, ADDRESS_BYTES));
-        }
+        (self.cold_lookup_count).store(remaining_count, Ordering::Relaxed);
     }
 
     fn copy_range(&self, content: &Content, first_index: usize, output: &mut [Address]) {
@@ -332,7 +370,7 @@ impl AddressStore for AddressFile {
             mapping: content.mapping.clone()?,
             count: max_count.min(content.stored_count).min(unbuffered_count),
         };
-        (!self.is_cold.load(Ordering::Relaxed)).then(|| Arc::new(view) as _)
+        (self.cold_lookup_count.load(Ordering::Relaxed) == 0).then(|| Arc::new(view) as _)
     }
 
     fn report_damage(&self, chunk_number: u32) {

@@ -5,7 +5,7 @@ use std::{ops::Range, sync::Arc};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use rubicon_engine::AddressStore;
 use rubicon_runtime::Runtime;
-use rubicon_store::{AddressFile, FileDisk, MemoryDisk, Store, StoreConfig};
+use rubicon_store::{AddressFile, Disk, FileDisk, MemoryDisk, Store, StoreConfig};
 use rubicon_types::{Address, Hash};
 
 use crate::fixture::*;
@@ -131,4 +131,36 @@ fn synced_addresses_survive_a_crash_at_every_write() {
     }
     synced_counts.dedup();
     assert_eq!(synced_counts, [0, 70, 75, 300, 301]);
+}
+
+/// The directory is beside the build, because a file in a `tmpfs` cannot leave the page cache.
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn evicted_file_stays_cold_across_a_cached_lookup_until_it_is_refilled() {
+    const ADDRESS_COUNT: u32 = 1 << 20;
+    let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = Arc::new(FileDisk::open(directory.path()).unwrap());
+    let runtime = Runtime::for_tokio(1);
+    let (store, _) = Store::open(runtime, disk.clone(), CHAIN_ID, StoreConfig::default()).unwrap();
+    let file = store.open_address_file(0);
+    (file.write_range(0, &create_addresses(0..ADDRESS_COUNT))).unwrap();
+    file.sync().unwrap();
+    (disk.open_file("addresses.v5.000").unwrap()).evict_from_cache();
+    assert!(file.is_evicted(1));
+
+    let read_addresses = |indexes: Vec<u32>| {
+        file.read_addresses(&indexes, &mut vec![Address::default(); indexes.len()]);
+        file.map_addresses(usize::MAX).is_none()
+    };
+    assert!(
+        read_addresses((0..1_024).collect()),
+        "no probe found the miss"
+    );
+    assert!(
+        read_addresses(vec![0]),
+        "one cached lookup ended the probes"
+    );
+    file.refill_cache().unwrap();
+    assert!(!file.is_evicted(1));
+    assert!(!read_addresses((0..ADDRESS_COUNT).step_by(256).collect()));
 }
