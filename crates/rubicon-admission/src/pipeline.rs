@@ -222,9 +222,7 @@ impl<A: Application> AdmissionPipeline<A> {
                 let unknown_sender = Refusal::new(Reason::UnknownSender, 2 * TICK_MS);
                 dispatcher.refuse_submission(submission, check.refusal.unwrap_or(unknown_sender));
             }
-            // Those answers show a payment of the sender, which an unverified external must not get.
-            (Resolution::Undecided, _)
-            | (Resolution::Executed(_) | Resolution::Displaced { .. }, None) => self.queue_recheck(
+            _ if needs_recheck(resolution, check.is_signature_valid) => self.queue_recheck(
                 Check {
                     refusal: Some(OVERLOADED),
                     ..check
@@ -363,5 +361,38 @@ fn charge_signatures<X>(mempool: &mut Mempool<X>, checks: &[Check<X>]) {
         let verdicts = run.iter().filter_map(|check| check.is_signature_valid);
         let bad_count = verdicts.clone().filter(|is_valid| !is_valid).count();
         mempool.record_signatures(run[0].candidate.connection, verdicts.count(), bad_count);
+    }
+}
+
+/// Whether an external with `resolution` must be checked again instead of answered. An answer that
+/// shows a payment of the sender must not go to an external whose signature is unchecked.
+fn needs_recheck(resolution: Resolution, is_signature_valid: Option<bool>) -> bool {
+    match resolution {
+        Resolution::Undecided => true,
+        Resolution::Executed(_) | Resolution::Displaced { .. } => is_signature_valid.is_none(),
+        Resolution::Open { .. } | Resolution::Expired | Resolution::Pruned => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::outcome_window::BlockSummary;
+
+    /// A refused external's signature is not checked, and its sequence number can be used just afterwards.
+    #[test]
+    fn unchecked_signature_gets_no_answer_that_shows_a_payment_of_the_sender() {
+        let block = BlockSummary::default();
+        let executed = Resolution::Executed(Execution {
+            block,
+            index: 0,
+            has_failed: false,
+            fee: 1,
+        });
+        let displaced = [false, true].map(|is_expired| Resolution::Displaced { block, is_expired });
+        for resolution in displaced.into_iter().chain([executed]) {
+            assert!(needs_recheck(resolution, None), "{resolution:?}");
+            assert!(!needs_recheck(resolution, Some(true)), "{resolution:?}");
+        }
     }
 }

@@ -7,6 +7,7 @@ mod forks;
 #[path = "../../../rubicon-client/tests/mock/mod.rs"]
 mod mock;
 mod paused_readers;
+mod private_reads;
 mod resends;
 mod statements;
 
