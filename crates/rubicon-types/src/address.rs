@@ -2,13 +2,15 @@
 
 use std::{fmt, str::FromStr};
 
-use bech32::{Bech32m, Hrp, primitives::decode::CheckedHrpstring};
+use bech32::{Bech32m, ByteIterExt, Fe32IterExt, Hrp, primitives::decode::CheckedHrpstring};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{PublicKey, ShardId};
 
 const PREFIX: Hrp = Hrp::parse_unchecked("rub");
+/// The prefix, the separator, 52 characters of data and 6 of checksum.
+const TEXT_BYTES: usize = 62;
 
 /// An account's Ed25519 public key. The text form is Bech32m with the prefix `rub`.
 #[derive(
@@ -35,6 +37,14 @@ impl Address {
     pub fn shard(&self, shard_count: u8) -> ShardId {
         ShardId((self.get_prefix() % u32::from(shard_count)) as u8)
     }
+
+    /// Passes the text form to `write` in one piece. A serializer would escape each character separately.
+    fn write_text<T>(&self, write: impl FnOnce(&str) -> T) -> T {
+        let (mut text, elements) = ([0; TEXT_BYTES], self.0.into_iter().bytes_to_fes());
+        let characters = elements.with_checksum::<Bech32m>(&PREFIX).bytes();
+        (text.iter_mut().zip(characters)).for_each(|(byte, character)| *byte = character);
+        write(str::from_utf8(&text).expect("Bech32m is ASCII"))
+    }
 }
 
 impl std::hash::Hash for Address {
@@ -52,8 +62,7 @@ impl From<PublicKey> for Address {
 
 impl fmt::Display for Address {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        bech32::encode_lower_to_fmt::<Bech32m, _>(formatter, PREFIX, &self.0)
-            .map_err(|_| fmt::Error)
+        self.write_text(|text| formatter.write_str(text))
     }
 }
 
@@ -92,7 +101,7 @@ impl FromStr for Address {
 
 impl Serialize for Address {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(self)
+        self.write_text(|text| serializer.serialize_str(text))
     }
 }
 
@@ -106,7 +115,7 @@ impl<'de> Deserialize<'de> for Address {
 
 #[cfg(test)]
 mod tests {
-    use bech32::{ByteIterExt, Fe32, Fe32IterExt};
+    use bech32::Fe32;
 
     use super::*;
 

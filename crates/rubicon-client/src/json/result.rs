@@ -71,13 +71,13 @@ impl From<&PaymentResult> for ResultJson {
     fn from(result: &PaymentResult) -> Self {
         let (status, reason) = (result.status(), result.reason());
         Self {
-            id: hex::encode(&result.id),
+            id: const_hex::encode(&result.id),
             status: status.to_name(),
             is_debited: status.is_final().then_some(status.is_debited()),
             bounced_transfers: result.bounced_transfers.clone(),
             is_credit_unproved: result.is_credit_unproved,
             fee: get_proved_fee(result),
-            superseding_id: hex::encode(&result.superseding_id),
+            superseding_id: const_hex::encode(&result.superseding_id),
             reason: (reason != Reason::None).then(|| reason.to_name()),
             message: describe_reason(reason)
                 .unwrap_or(describe_status(result))

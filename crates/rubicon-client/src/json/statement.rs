@@ -84,7 +84,7 @@ impl From<&LedgerEntry> for EntryJson {
             to: parse_address(&transfer.recipient).unwrap_or_default(),
             amount: Amount(transfer.amount),
         });
-        let format_id = |id: &[u8]| (!id.is_empty()).then(|| hex::encode(id));
+        let format_id = |id: &[u8]| (!id.is_empty()).then(|| const_hex::encode(id));
         let hold_duration_ms = u64::from(entry.hold_duration_s) * 1000;
         Self {
             hold_id: format_id(&entry.hold_id),
@@ -93,10 +93,10 @@ impl From<&LedgerEntry> for EntryJson {
                 .then(|| entry.chain_time_ms.saturating_add(hold_duration_ms)),
             grant_id: format_id(&entry.grant_id),
             refunded_payment_id: format_id(&entry.refunded_payment_id),
-            id: hex::encode(&entry.id),
+            id: const_hex::encode(&entry.id),
             kind: kind.to_lowercase(),
             action: (!entry.action.is_empty()).then(|| entry.action.clone()),
-            payment_id: hex::encode(&entry.payment_id),
+            payment_id: const_hex::encode(&entry.payment_id),
             account: parse_address(&entry.account),
             counterparty: parse_address(&entry.counterparty),
             amount: Amount(entry.amount),
@@ -158,7 +158,7 @@ impl From<&StatementPage> for StatementJson {
     fn from(page: &StatementPage) -> Self {
         Self {
             entries: page.entries.iter().map(EntryJson::from).collect(),
-            next_cursor: hex::encode(&page.next_cursor),
+            next_cursor: const_hex::encode(&page.next_cursor),
             has_more: page.has_more,
             height: page.height,
             chain_time_ms: page.chain_time_ms,
@@ -197,8 +197,8 @@ impl From<&FeedPage> for FeedPageJson {
         Self {
             retract_above_master_height: page.retract_above_master_height,
             entries: page.entries.iter().map(EntryJson::from).collect(),
-            next_cursor: hex::encode(&page.next_cursor),
-            retry_cursor: hex::encode(&page.retry_cursor),
+            next_cursor: const_hex::encode(&page.next_cursor),
+            retry_cursor: const_hex::encode(&page.retry_cursor),
             complete_before_ms: page.complete_before_ms,
         }
     }

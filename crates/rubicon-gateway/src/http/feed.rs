@@ -23,7 +23,7 @@ use crate::{Gateway, feed::select_accounts};
 pub(super) const MAX_BODY_BYTES: usize = MAX_FEED_ACCOUNTS * 80;
 
 /// Encoding a page takes longer than verifying its entries.
-const MAX_CONCURRENT_ENCODINGS: usize = 4;
+const MAX_CONCURRENT_ENCODINGS: usize = 8;
 
 /// Selects the entries of a feed.
 #[derive(Default, Deserialize, ToSchema)]
