@@ -23,6 +23,16 @@ pub(super) enum Scope {
 }
 
 impl Scope {
+    /// The value of the metrics' label.
+    pub fn get_label(self) -> &'static str {
+        match self {
+            Self::Held => "held",
+            Self::Pruned => "pruned",
+            Self::Missing => "missing",
+            Self::Snapshots => "snapshots",
+        }
+    }
+
     /// The read rate, and the least number of master blocks per tick. The second binds for a busy
     /// chain, so that a pass outruns the archive's growth at any load.
     fn get_rates(self) -> (u64, u64) {

@@ -448,6 +448,7 @@ impl<'a, A: Application> Pass<'a, A> {
 
     /// Counts `byte_count` bytes as read, and sleeps to keep the scope's rate.
     async fn pace_reads(&mut self, byte_count: u64) {
+        metrics::counter!("rubicon_archiver_checked_bytes_total", "scope" => self.scope.get_label()).increment(byte_count);
         let runtime = &self.archiver.runtime;
         if let Some(delay) = self.pacer.record_read(runtime.monotonic_us(), byte_count) {
             runtime.sleep(delay).await;

@@ -50,8 +50,9 @@ pub(crate) use start_filter::StartFilter;
 pub(crate) const FAILURE_DELAY: Duration = Duration::from_secs(1);
 /// A response has up to 64 master blocks.
 const PREFETCHED_ANCESTOR_COUNT: u64 = 63;
-/// About what one message adds to an encoded block.
-const MESSAGE_BYTES: u64 = 100;
+/// The bounds on the estimate of what one message adds to an encoded block. A payout has about 10 KB.
+const MIN_MESSAGE_BYTES: u64 = 100;
+const MAX_MESSAGE_BYTES: u64 = 12_800;
 /// The longest wait for a share of the download window.
 const WINDOW_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -91,6 +92,12 @@ struct HistorySources<A> {
     is_master_archived: AtomicBool,
     /// The same for each shard.
     is_shard_archived: Vec<AtomicBool>,
+    /// That estimate for each shard. It sets a request's timeout, so it doubles after a search without an answer, and halves after a success.
+    message_bytes: Vec<AtomicU64>,
+}
+
+fn create_size_estimates(genesis: &Genesis) -> Vec<AtomicU64> {
+    Vec::from_iter((genesis.shards.iter()).map(|_| AtomicU64::new(MIN_MESSAGE_BYTES)))
 }
 
 /// One search of the replicas and the archive.
@@ -136,6 +143,7 @@ impl<A: Application> History<A> {
             .iter()
             .map(|_| AtomicBool::new(false))
             .collect();
+        let message_bytes = create_size_estimates(&genesis);
         let reader = ArchiveReader::new(application, archive, genesis)
             .clone_with_policy(DamagePolicy::SkipBlocks);
         let peers = Peers::new(runtime.clone(), network, reader.verifier().clone());
@@ -159,6 +167,7 @@ impl<A: Application> History<A> {
             cache_epoch: AtomicU32::new(0),
             is_master_archived: AtomicBool::new(false),
             is_shard_archived,
+            message_bytes,
         }));
         if !is_archiver && history.0.readers.len() > 1 {
             (history.0.runtime).spawn("archive_selection", history.clone().select_copies());
@@ -186,6 +195,7 @@ impl<A: Application> History<A> {
             unheld_heights: Mutex::default(),
             cache_epoch: AtomicU32::new(0),
             is_master_archived: AtomicBool::new(true),
+            message_bytes: create_size_estimates(self.reader().genesis()),
             is_shard_archived: (sources
                 .is_shard_archived
                 .iter()
@@ -473,7 +483,8 @@ impl<A: Application> History<A> {
             Some(header) => {
                 let message_count =
                     u64::from(header.external_count) + u64::from(header.internal_count);
-                let byte_count = message_count * MESSAGE_BYTES;
+                let byte_count = message_count
+                    * self.0.message_bytes[header.shard.index()].load(Ordering::Relaxed);
                 Some(
                     (peers
                         .fetcher
@@ -512,11 +523,20 @@ impl<A: Application> History<A> {
             })
         };
         let providers = replicas.nodes.clone();
-        let lacking = match (peers
-            .fetcher
-            .fetch_exhaustively(providers, demand, request, validate))
-        .await
-        {
+        let result = (peers.fetcher).fetch_exhaustively(providers, demand, request, validate);
+        let result = result.await;
+        if let Some(header) = search.header {
+            let estimate = &self.0.message_bytes[header.shard.index()];
+            let bytes = match (&result, estimate.load(Ordering::Relaxed)) {
+                (Err(missing), bytes) if missing.lacking.is_empty() => 2 * bytes,
+                (_, bytes) => bytes / 2,
+            };
+            estimate.store(
+                bytes.clamp(MIN_MESSAGE_BYTES, MAX_MESSAGE_BYTES),
+                Ordering::Relaxed,
+            );
+        }
+        let lacking = match result {
             Ok(value) => return Round::Found(value),
             Err(missing) => missing.lacking,
         };
