@@ -19,6 +19,10 @@ use crate::{
 /// One rebuild keeps about this many cores busy.
 const CORES_PER_REBUILD: usize = 4;
 
+pub(crate) fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, NonZero::get)
+}
+
 /// Builds the incomplete partitions, several at a time. The oldest are first, because a gap in one discards all later ones.
 ///
 /// # Errors
@@ -28,8 +32,7 @@ pub(crate) async fn repair_partitions(
     database: &Arc<Database>,
     history: &History,
 ) -> Result<Infallible> {
-    let core_count = std::thread::available_parallelism().map_or(1, NonZero::get);
-    let max_rebuilds = (core_count / CORES_PER_REBUILD).max(2);
+    let max_rebuilds = (count_cores() / CORES_PER_REBUILD).max(2);
     let mut changes = database.partitions.subscribe();
     let (mut rebuilds, mut running) = (FuturesUnordered::new(), BTreeSet::new());
     loop {

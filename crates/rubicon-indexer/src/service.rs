@@ -22,6 +22,7 @@ use crate::{
     evidence::StatusQuery,
     export::{Export, read_master_bytes},
     reader::Reader,
+    repair::count_cores,
     statement::MAX_PAGE_LENGTH,
     tip::Tip,
 };
@@ -29,7 +30,9 @@ use crate::{
 /// Reads that use a thread at the same time, so that readers cannot starve the follower.
 const MAX_RUNNING_READS: usize = 8;
 /// Exports that load a block at the same time. Each loads the source blocks of every shard.
-const MAX_RUNNING_EXPORTS: usize = 2;
+const MIN_RUNNING_EXPORTS: usize = 2;
+/// The other cores are left to the follower and the reads.
+const CORES_PER_RUNNING_EXPORT: usize = 3;
 const MAX_CALLS: usize = 1024;
 const MAX_SUBSCRIPTIONS: usize = 4096;
 const MAX_EXPORTS: usize = 128;
@@ -54,7 +57,9 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             running_reads: Arc::new(Semaphore::new(MAX_RUNNING_READS)),
-            running_exports: Semaphore::new(MAX_RUNNING_EXPORTS),
+            running_exports: Semaphore::new(
+                MIN_RUNNING_EXPORTS.max(count_cores() / CORES_PER_RUNNING_EXPORT),
+            ),
             calls: Limit::new("reads", MAX_CALLS),
             subscriptions: Limit::new("subscriptions", MAX_SUBSCRIPTIONS),
             exports: Limit::new("exports", MAX_EXPORTS),
