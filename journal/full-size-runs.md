@@ -1,0 +1,10 @@
+# Full-size runs
+
+## Questions
+
+Twenty validators cannot answer these:
+
+1. What do 150 validators add to each one's cost: 150 tick votes, two rounds of consensus votes, and relay trees of that size?
+2. Does the long tail of 150 machines, of which 101 must sign, lower the rate that holds?
+3. Do the leader schedule and the collectors meet the targets for five sites with 30 validators in each?
+4. Can a consensus process with one core serve 150 validators of six processes each? That must hold before 1,000 machines are borrowed.
