@@ -15,7 +15,7 @@ const CHUNKS_PER_WAVE: usize = 256;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OpeningAccounts {
-    /// The seed of the [`TestAccounts`].
+    /// The seed of the [`TestAccounts`](rubicon_ledger::TestAccounts).
     pub seed: u64,
     /// The number of funded test accounts.
     pub test_account_count: u64,
