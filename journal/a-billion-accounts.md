@@ -29,9 +29,37 @@ The audit checked 498 million messages and was clean, in 3.5 GiB per generator o
 - **The price** is about 225 bytes written per payment instead of 105, by calculation from the 25 bytes of changes that this workload has. Twice the log is 260.
 - A process's shards used to capture their states together, and then wait for their turn to write. At the rate limit, the fourth then waits 19 s.
 
-## Addresses outside the page cache
+## The second run
 
-One shard of 16 million, with one verifier and two collators on one disk, at a load average of about 140 on 32 cores. Twice a second, a script paged the address files out, which left 3% to 6% cached. One run:
+At 26e50b4e, with those changes, but on Zen 3 machines without AVX-512, so the runs do not compare directly. The chain had idled for 8 minutes. The audit checked 470 million messages and was clean.
+
+| | Measured |
+|---|---|
+| Snapshots | Spread over the run, with no burst |
+| Blocks resume after the restart | 5.07 s, and nothing was refused. The sampled verifiers were ready in 3.4 to 5.3 s |
+| Warm-up and steady phases | **15 million payments refused,** most in the first 25 s, with a p99 of 8 s and half of the cores idle. About 8,000 per second were still refused at 80 s; the cause of those was not found |
+| The 100 s after the wipe | p99 of **1,576 ms**, up to 2.1 s in single seconds; 51,755 of 120 million refused |
+
+These machines reclaim idle pages of the page cache, and each verifier counted about 200,000 major faults. So the guess above named the right data, and probably the wrong cause.
+
+| Fault | Change |
+|---|---|
+| Batched reads were switched off by any fully cached batch, even one of a single lookup. Switching them on again takes a sampled miss, so most pages were faulted in one by one | They stay on until 2,048 lookups in a row are cached |
+| Only random lookups refilled the cache, and only once the load had begun | Each block samples 32 pages. If two are missing, the file is read in order. If it does not stay for a minute, each refill waits twice as long |
+
+Locking the file in memory was the alternative. It would double the memory that the kernel cannot reclaim.
+
+One shard of 16 million on one machine, with the address files paged out once, and a step from 10 to 18,750 payments per second. The two changes were not measured apart, nor on separate machines.
+
+| The first 10 s of the load | Refused | p99 |
+|---|---|---|
+| Before (release build), paged out at the step | 58%, 0% and 45% | 5.5 s without refusals |
+| After (dev profile), the same | None, twice | 1,518 and 1,922 ms |
+| After, paged out 5 s earlier | None | 1,228 ms |
+
+## A page cache that is too small
+
+One shard of 16 million, with one verifier and two collators on one disk, at a load average of about 140 on 32 cores. Before those two changes. Twice a second, a script paged the address files out, which left 3% to 6% cached. One run:
 
 | Offered per second | Cached: p99, server CPU per payment | Paged out |
 |---|---|---|
@@ -39,7 +67,7 @@ One shard of 16 million, with one verifier and two collators on one disk, at a l
 | 10,000 | | 3,075 settled per second |
 | 18,750 | 1,235 ms, 22 µs | 2,798 settled per second, and the rest refused |
 
-It recovered by itself once the script stopped, and the audit was clean. **No separate read-ahead is built.** A batch's senders are read when it arrives, and credits when the draft takes their slices,
+It recovered by itself once the script stopped, and the audit was clean. **No read-ahead per batch is built.** A batch's senders are read when it arrives, and credits when the draft takes their slices,
 256 at a time, so the reads already precede the tick. An earlier read would not remove their CPU time or raise the disk's rate. So a host needs memory for its active addresses.
 
 ## The cold restart
