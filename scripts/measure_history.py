@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs workloads/history.toml, and then times the feed, the archive's check and rebuilds of the index.
 
-Needs Linux, about 24 cores and 12 GB of disk space. It uses the ports from 7700.
+Needs Linux, curl, about 24 cores and 12 GB of disk space. It uses the ports from 7700.
 """
 
 import argparse
@@ -54,20 +54,22 @@ def read_metric(chain, node_name, metric):
 
 def measure_feed(from_time_ms, entry_count):
     """Return the entries per second of a feed of all accounts."""
-    body = json.dumps({"all_accounts": True, "from_time_ms": from_time_ms}).encode()
+    body = json.dumps({"all_accounts": True, "from_time_ms": from_time_ms})
+    command = ["curl", "-sSN", "--max-time", str(TIMEOUT_S), f"{API_URL}/v1/feed", "-d", body]
     start_time, count = time.monotonic(), 0
-    with urllib.request.urlopen(f"{API_URL}/v1/feed", body, timeout=30) as response:
+    # Python's own HTTP client is slower than the feed.
+    with subprocess.Popen(command, stdout=subprocess.PIPE, pipesize=1 << 20) as curl:
         while count < entry_count:
-            line = response.readline()
-            if b'"next_cursor"' not in line or time.monotonic() > start_time + TIMEOUT_S:
-                raise SystemExit(f"the feed ended after {count} entries: {line[:500]!r}")
-            count += line.count(b'"payment_id"')
+            if not (chunk := curl.stdout.read(1 << 20)):
+                raise SystemExit(f"the feed ended after {count} entries; expected {entry_count}")
+            count += chunk.count(b'"payment_id"')
+        curl.terminate()
     return round(count / (time.monotonic() - start_time))
 
 
 def measure_archive_check(chain):
-    """Return the highest rate over 3 s, in MB/s, of the check of pruned blocks."""
-    metric, samples = 'rubicon_archiver_checked_bytes_total{scope="pruned"}', []
+    """Return the highest rate over 3 s, in MB/s, at which the archiver checks blocks."""
+    metric, samples = "rubicon_archiver_checked_bytes_total", []
     for _ in range(12):
         time.sleep(1)
         samples.append((time.monotonic(), read_metric(chain, "archiver-0", metric)))

@@ -194,6 +194,10 @@ async fn only_reads_of_a_lost_partition_are_unavailable() {
     let mut request = create_statement_request(1);
     let error = read_page(&indexer, request.clone()).await.unwrap_err();
     assert_eq!(error.code(), Code::Unavailable, "{error}");
+    // The debit of this credit is in the lost partition.
+    request.from_time_ms = Some(chain.time_ms - 3 * DAY_MS / 2);
+    let page = read_page(&indexer, request.clone()).await.unwrap();
+    assert_eq!(page.entries[0].payment_id, payments[0].id().0[..]);
     request.from_time_ms = Some(chain.time_ms - DAY_MS / 2);
     let page = read_page(&indexer, request).await.unwrap();
     assert_eq!(
@@ -328,11 +332,10 @@ async fn empty_index_builds_the_archived_partitions_beside_the_head() {
 #[tokio::test]
 async fn settlement_is_proved_across_partitions_that_were_built_in_parallel() {
     let (mut chain, directory) = (MockChain::start().await, tempdir().unwrap());
-    // Account 5 closes after the first 500 of 765 credits, and the others bounce on the next day.
-    let payments = [(); 3].map(|()| chain.submit_payment(4, create_transfers(&[(5, 1); 255])));
-    chain.run_ticks(1);
     chain.submit_payment(5, Action::Close);
-    chain.run_ticks(1);
+    // The first 500 of 765 credits bounce on the first day, and the others on the second.
+    let payments = [(); 3].map(|()| chain.submit_payment(4, create_transfers(&[(5, 1); 255])));
+    chain.run_ticks(2);
     for _ in 0..2 {
         chain.time_ms += DAY_MS;
         chain.run_ticks(4);
@@ -351,7 +354,7 @@ async fn settlement_is_proved_across_partitions_that_were_built_in_parallel() {
     let result = client.get_status(&locator).await.unwrap();
     assert_eq!(
         (result.status(), result.bounced_transfers),
-        (PaymentStatus::Bounced, Vec::from_iter(245..255))
+        (PaymentStatus::Bounced, Vec::from_iter(0..255))
     );
 }
 
