@@ -15,8 +15,7 @@
 
 **Cost.** A replica can download a snapshot although a peer that is still in its handshake has the block. A small snapshot can be downloaded up to three times.
 
-**Open.** From about 1,500 accounts, a provider that falls silent during a download still costs the timeout of 5 s. An earlier second request would overload a slow link.
-`lost_response_of_a_large_snapshot_costs_under_five_seconds` is expected to fail.
+From about 1,500 accounts, a provider that fell silent during a download still cost 5 s, until the [shared fetcher](one-fetcher.md) (`lost_response_of_a_large_snapshot_costs_under_five_seconds`).
 
 **Tests.** `needed_verifier_installs_snapshots_past_silent_providers_within_five_seconds` and `needed_verifier_repeats_a_lost_snapshot_request_within_five_seconds`.
 

@@ -46,3 +46,13 @@ The three changes were measured together, but each row is mostly one's.
 
 **The target, the indexer's 400,000 payments/s, is not shown.** That is 800,000 entries/s. What stands in the way: JSON, where gRPC is unmeasured; an indexer's two concurrent exports, each of which loads its parent and its
 source blocks again; and one connection per PostgreSQL receiver, where a binary `COPY` would save at most a third. A release build on a quiet machine is unmeasured.
+
+## Second round
+
+| Change | Cause |
+|---|---|
+| An address is serialized in one piece, hexadecimal uses `const-hex`, and eight pages are encoded at a time | The serializer escaped each character of an address separately |
+| An indexer's exports share their blocks, and one runs per three cores | Each loaded every shard's block again, two at a time |
+
+These were measured together, in release builds on an idle machine: 505,000 to 526,000 entries/s of recent blocks, and 608,000 to 648,000 of pruned ones, from 131,000 on the busy machine.
+**That reader was a bottleneck:** Python's HTTP client took only 736,000 ready-made entries/s. The script now uses curl.

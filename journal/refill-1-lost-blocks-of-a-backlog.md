@@ -14,4 +14,4 @@
 **Test.** `refilled_archive_of_an_idle_chain_is_ready_only_once_it_restores_the_state`. Its slow links now end once the snapshots are downloaded. At a round trip of 600 ms, skipping 56 lost
 blocks took most of its time limit, and the scrubber then searched for each again, so it had passed only when few were lost.
 
-**Open.** At a round trip of 480 ms, an archiver that had lost 166 master blocks was not ready after 200 s. On a fast link it took 14 s. `distant_archiver_refills_a_lost_archive_within_a_minute` is expected to fail.
+At a round trip of 480 ms, an archiver that had lost 166 master blocks was not ready after 200 s, until it [asked several replicas at once](one-fetcher.md) (`distant_archiver_refills_a_lost_archive_within_a_minute`).

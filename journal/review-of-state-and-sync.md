@@ -29,7 +29,7 @@ The store's log and pruning code, the archiver's writer and scrubber, the upgrad
 
 ## Outcome
 
-Both leaks are fixed, without a test: each needs a race or a timeout. The two low findings, state-3 and state-4, were fixed later, each with a test.
+Both leaks are fixed. The gateway's has a test with a timeout. The other needs a race, so its test covers only the decision. The two low findings, state-3 and state-4, were fixed later, each with a test.
 A restart now deletes only a snapshot whose own bytes are damaged. A state whose master block is unknown cannot be captured, so it is neither offered nor saved. That is cheaper than the download in the table.
 
 Another model read the account and absence proofs, the chunks' verification, the plain column's snapshots, `groups_hash`, the ledger's holds, grants and controls, the owner's batch equation,

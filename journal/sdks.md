@@ -47,6 +47,7 @@ The test behind nginx found that grpc-js's `createSsl` prefers `GRPC_DEFAULT_SSL
 | 55 to 65 | 9,620 and 10,185 | 10,317 and 12,958 |
 
 Python's event loop takes about 80 µs per payment here, so its limit is about 12,000/s, and one run in six met the target. With `--blocking`, at a load of 44 to 50, it paid 10,895, 10,330 and 9,881. The limit of one thread that only signs is 36,000/s.
+On an idle machine, three runs paid 11,116 to 12,353 in Python and 13,817 to 15,639 in TypeScript, with the same code.
 A wrong guess: I expected two processes on one account to supersede most of each other's payments. Their CPU per payment rose little, and together they paid about as fast as one process with one sender (6,300 and 7,300/s).
 
 **Tests.** With the resend of a stored payment replaced by a new signature, the kill and shared-store tests fail in both SDKs. So do the tests of capacity, conflicts and fee changes without their rules.

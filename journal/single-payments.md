@@ -35,6 +35,9 @@ is that of the steady phase. Every payment settled and every audit was clean. In
 **The rate, the p99 and the read are met; 70 µs is missed,** narrowly over gRPC and by a third with JSON. On another such machine, whose vCPUs waited 510 s in 77 s,
 gRPC at 50,000/s collapsed (p50 7.3 s, 1.4% refused), and JSON had a p99 of 1,612 ms.
 
+A later series, whose vCPUs waited under 9 s, gave 72.4 to 74.7 µs for gRPC, 81 to 87 for JSON with a faster encoding of addresses and ids, and 105 to 111 for a read.
+A second profile was as flat as the first: the kernel 25%, the allocator 10%, and none of our functions over 2.1%. The port's one cancellation token, on which every waiting payment registers, is the next candidate, at under 2%.
+
 A counting allocator gave 26 KB for an HTTP/1.1 connection and 36 KB for one of HTTP/2, which grows by 4 KB with its first request. 24 KB of that are h2's fixed
 buffers. A gRPC payment that waits for its debit has 6.6 KB in 15 allocations, of 32 in all.
 
