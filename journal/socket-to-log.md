@@ -39,6 +39,19 @@ That explanation is inferred; the run did not keep each validator's figures.
 It is CPU time. At 800,000 payments/s a tenth of the payments arrives with the seal, and takes 2.2 µs each. Finishing the blocks takes 0.35 µs for each payment of the tick. By calculation that is 95 ms of 2.9 cores, and 96 were measured
 from the tick. The builds run first, so their sync already overlaps the last signature checks.
 
+## `peak.toml`: both targets are missed
+
+0.6.0 against 9368f354, which also has the engine's changes, in three alternated runs at 0.6 of the workload's duration. The 32-core Zen 3, without AVX-512, ran nothing else. Every audit was clean (one signature in 16).
+
+| Steady phase | 0.6.0 | 9368f354 | Ratio of the medians | [Earlier](twenty-validators-at-saturation.md#peaktoml-on-one-machine) | Target |
+|---|---|---|---|---|---|
+| A verifier's µs per payment | 10.48; 10.49; 11.01 | 5.85; 6.00; 6.34 | 0.57 | 0.67 | 0.5 |
+| The collators' µs per payment | 40.6; 40.1; 41.2 | 34.2; 35.0; 36.2 | 0.86 | 0.85 | 0.8 |
+| p99, ms | 1,776; 1,671; 1,768 | 1,339; 1,348; 1,359 | | | |
+
+These runs were not profiled. In earlier ones on that processor, signatures were over half of a verifier's time, and the owner's check about 16 of the collators' µs. [No variant of the AVX2 product](sorted-buckets.md#what-stands-in-the-way)
+was faster, and the owner's check is a library's. The ratios with AVX-512 were not measured.
+
 ## Not built
 
 | Option | Why not |
