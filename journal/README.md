@@ -118,6 +118,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Review of saved states](review-of-state-and-sync.md) | Two leaks of private reads, and two storage faults |
 | [Review before 0.7.0](review-before-0.7.0.md) | Each new mechanism and change, read against its promise |
 | [Index partitions](index-partitions.md) | Damage costs one day of the index; 193 bytes per payment; parallel builds |
+| [Full-size runs](full-size-runs.md) | 150 validators in one site and in five, and one-core machines |
 | [Twenty validators at saturation](twenty-validators-at-saturation.md) | Profiles and rates on real links |
 | [A disk-backed store](disk-backed-store.md) | QMDB costs three to four times the budget |
 | [Account extensions](account-extensions.md) | A plain part, tagged extensions and named counters |

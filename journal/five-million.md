@@ -98,7 +98,14 @@ validator's for that tick. A consensus process that is behind sends the whole vo
 
 ## 980 machines
 
-This is ffedc80, without 225cd4c and 77d99a7, which change the owner's checks and pacing. [The manual](../docs/performance.md#980-small-machines) has the rows.
+This is ffedc80, without 225cd4c and 77d99a7, which change the owner's checks and pacing. There were 150 validators of six one-core machines, 64 two-core collators, 5 million accounts and committees of 23.
+
+| Offered/s | Length | Result |
+|---|---|---|
+| 1,000,000 | 10 s | None refused; p99 2,415 ms, and 1.5 to 1.6 s in half of the seconds |
+| 1,750,000 | 8 s | Finality falls seconds behind; 4% refused |
+| 2,500,000 | 60 s | 1,572,000/s settle, with a p99 of 13.9 s; the rest are refused |
+| 2,500,000, while 50 machines lose power for 8 s | 27 s | 2,009,000/s settle, with a p99 of 9.1 s |
 The rehearsal predicted a stable chain, but not a p99 of 1.5 s. I ran it to learn the rate that holds, and that was a poor use of the budget: it cost 399 core-hours, where I had
 estimated 280. Starting the machines took 14 minutes and copying the files 3. What was left did not cover `scale_5m.toml` or `rated_triple.toml` at full size.
 
