@@ -65,16 +65,17 @@ A faulty validator and an owner together can fail a view, so a failure suspends 
 | Frankfurt | Not run | 3,051; 1,833; 1,714 |
 | São Paulo | Not run | 2,181; 1,754; 1,698 |
 
-The gain is the execution time, so a light load gains nothing. It has not run on separate machines.
+The gain is the execution time, so a light load gains nothing. With 150 validators on separate, heavily shared machines, finality took 565 ms against 675 without it, in one run each. Both runs missed the latency targets.
 
 The same with `--validators 150 --duration-s 27 --work-per-ms 7`. Cells are the payments' p99 while the site fails, is down, and returns:
 
 | Owners skip follow-up blocks of up to | Virginia | Oregon | Frankfurt | Tokyo | São Paulo |
 |---|---|---|---|---|---|
 | A quarter of the shards | 3,119; 1,851; 1,707 | 2,826; 1,844; 1,734 | 2,535; **2,070**; 1,709 | 2,820; 1,738; 1,699 | 2,866; 1,964; 1,707 |
+| **An eighth** | 3,224; 1,844; 1,744 | Not run | 2,923; 1,852; 1,700 | Not run | 2,347; 1,764; 1,714 |
 | None | Not run | Not run | 2,484; 1,871; 1,725 | Not run | 2,478; 1,743; 1,712 |
 
-The chosen eighth skips one shard of these ten and no pair, and has not run at this size. With five shards and no skipping, Frankfurt's loss gave 2,426: three shards are then "three quarters", so ticks are often split. No gap exceeded 2,249 ms.
+With five shards and no skipping, Frankfurt's loss gave 2,426: three shards are then "three quarters", so ticks are often split. No gap exceeded 2,249 ms.
 
 Ten validators and eight shards, with syncs of 40 ms. Cells are the longest time to finality of the other shards, at the first process, in ms:
 
@@ -99,3 +100,6 @@ So a bare quorum of distant validators costs 40 to 60 ms more than it did, becau
 - **The owner's header is still a hop of the cycle.** A leader could use the header that it has built itself. But an owner with a stalled disk would then keep its shard, at half the cadence. Not built.
 - **A failback costs its shard a tick,** because the clients resend what the standby had pooled. With 10 validators on one machine, no payment of a returning site took over 2,315 ms. With 150 on separate machines, some took 3,759 ms, and the phase's p99 was 2,435.
   The returned owners' first blocks were certified after up to 486 ms there, as were the first blocks of the load. That points to the slow start of their TCP connections, and not to the site's catch-up, so a later failback was not tried.
+- **Consecutive leaders of a lost site (sites-1).** In the run on separate machines, Oregon's shards had gaps of 2.6 to 3.9 s, against 2.2 s without optimistic proposals. One validator's log shows five nullified views in a row, all led from Oregon, which stopped the chain for 1.3 s.
+  The gaps suggest that the block before them had moved only two of the 13 shards. No view with a live leader was nullified. The schedule prefers central sites, so Oregon led about 30% of the views, and four or five in a row have a chance of under 1%.
+  Nullifying all consecutive views of suspected leaders in one round would save about 700 ms of that. It changes the guard, which votes in one view at a time, and was not built. The failback of that run delayed payments to 4.7 s; its cause was not examined.
