@@ -66,3 +66,6 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | 36195da7 | An old state is verified to its last chunk before any balance is written |
 | a7d629fb | The cache's key is the header's hash, and a failed load is not cached |
 | 6ab11d00, ae75076c | The frames keep their order, and a record its size limit |
+| 4fa05ed2 | A built slice is used only if the final header has the same diff root and destinations |
+| e17d10ab | The other readers of an absent account return a proof that its reader verifies, or use a state that was just loaded |
+| d840ebff | The search only sorts signatures: each is then checked alone or in a batch |
