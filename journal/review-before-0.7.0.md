@@ -69,3 +69,6 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | 4fa05ed2 | A built slice is used only if the final header has the same diff root and destinations |
 | e17d10ab | The other readers of an absent account return a proof that its reader verifies, or use a state that was just loaded |
 | d840ebff | The search only sorts signatures: each is then checked alone or in a batch |
+| 9368f354 | It changes only when an owner names a height. One test has a block with an eighth of the shards, and one with a quarter |
+| 69f699dd | A refill changes no content, and its last read may be short |
+| 5c7cbeca, 979686e2, c22fc7b8 | The rule for a recheck, the rule for a loss and an address's text are the same as before |
