@@ -177,6 +177,7 @@ A bug's entry starts with its id instead, such as `api-1`, and is not listed bel
 | [Independent check](independent-check.md) | A checker written from the documents alone |
 | [Residual risks review](residual-risks-review.md) | Why each residual risk stays |
 | [Release check](release-check.md) | The independent check of protocol version 3 and of changes of members |
+| [Independent check of 0.7.0](independent-check-of-0.7.0.md) | Sites, delegated actions, saved states, the upgrade and the feed, checked from outside |
 | [Fuzzing](fuzzing.md) | Fuzzing the decoders |
 | [Library review](library-review.md) | The code against its libraries' documentation |
 | [Proof review](proof-review.md) | A second reading of proofs, payouts, codecs and retention |

@@ -43,19 +43,24 @@ class FaultInjector:
         """Runs random rounds, and one quorum restore after a third of the traffic."""
         start_s, duration_s = time.monotonic(), self.parameters.duration_s
         quiet_period_s = 2 if self.parameters.is_short else QUIET_PERIOD_S
-        has_recovered = False
+        has_recovered = has_minority_ahead = False
         while not has_recovered or time.monotonic() + 2 * QUIET_PERIOD_S < start_s + duration_s:
             for node in self.nodes:
                 node.back_up_data()
             if not has_recovered and time.monotonic() > start_s + duration_s / 3:
                 start_ms = get_time_ms()
                 restore_and_recover(self.chain_directory, self.replicas, self.random)
+                if has_minority_ahead:
+                    # clocks-4: a recovery resumes at the wall clocks, on which no quorum agrees.
+                    self.step_clocks([], 0)
                 self.writer.write_event("fault", action="quorum_restore", start_ms=start_ms)
                 has_recovered = True
             else:
                 count = self.random.choice([0, 3, len(self.replicas)])
                 stepped = self.random.sample(self.replicas, count)
-                self.step_clocks(stepped, self.random.choice(CLOCK_STEPS_MS))
+                offset_ms = self.random.choice(CLOCK_STEPS_MS)
+                self.step_clocks(stepped, offset_ms)
+                has_minority_ahead = offset_ms > 0 and 0 < count < len(self.replicas)
                 if self.parameters.member_changes:
                     self.run_round_with_change()
                 elif self.parameters.sites:

@@ -142,3 +142,37 @@ fn recovery_resumes_at_the_later_of_the_chain_clock_and_the_wall_clock() {
         settle_payment_with_lead(supervisor, lead_ms);
     }
 }
+
+#[cfg(target_os = "linux")]
+mod known_issues {
+    use std::time::Duration;
+
+    use super::*;
+
+    /// clocks-4: each validator resumes at the later of its two clocks, so no quorum agrees on the time.
+    #[test]
+    #[should_panic(expected = "a recovery does not resume while two wall clocks of four are ahead")]
+    fn recovery_resumes_although_two_wall_clocks_are_ahead() {
+        let temporary = TempDir::new().unwrap();
+        let cluster = start_cluster(temporary.path());
+        let supervisor = &cluster.supervisor;
+        let deployment = supervisor.deployment();
+        settle_payment(supervisor);
+        supervisor.stop_all().unwrap();
+        for index in 0..2 {
+            let validator = deployment.topology.find_consensus_node(index).unwrap();
+            let directory = deployment.get_node_directory(validator);
+            fs::write(directory.join("clock_offset_ms"), DAY_MS.to_string()).unwrap();
+        }
+        run_command(&deployment.directory, "recover resume");
+        supervisor.start_all().unwrap();
+        let has_resumed = supervisor.wait_until_ready(Duration::from_secs(10)).is_ok();
+        set_clock_offsets(supervisor, 0);
+        supervisor.wait_until_ready(TIMEOUT).unwrap();
+        settle_payment(supervisor);
+        assert!(
+            has_resumed,
+            "a recovery does not resume while two wall clocks of four are ahead"
+        );
+    }
+}
