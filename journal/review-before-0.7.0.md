@@ -72,3 +72,6 @@ Also read, without a finding: 513e2d49, aa1220be, 8b1b7904, 8a8df024, 02a09bcb, 
 | 9368f354 | It changes only when an owner names a height. One test has a block with an eighth of the shards, and one with a quarter |
 | 69f699dd | A refill changes no content, and its last read may be short |
 | 5c7cbeca, 979686e2, c22fc7b8 | The rule for a recheck, the rule for a loss and an address's text are the same as before |
+| 4a555275 | A bucket's entries have 32 bits, so the larger job's terms fit |
+| Bounds that rose | a6488a94 lets the later snapshots have 12 times the bytes of the change files, not 4 times, which follows its policy. Two withholding owners may cost the others 197 ms, one 111 ms; the measured costs are 141 and 21 ms |
+| 19f785c7 | Weaker, and left: the checker corrects any three clocks that are ahead at a recovery, also if at most a third of the validators have them, which clocks-4 does not need |
