@@ -56,3 +56,5 @@ source blocks again; and one connection per PostgreSQL receiver, where a binary 
 
 These were measured together, in release builds on an idle machine: 505,000 to 526,000 entries/s of recent blocks, and 608,000 to 648,000 of pruned ones, from 131,000 on the busy machine.
 **That reader was a bottleneck:** Python's HTTP client took only 736,000 ready-made entries/s. The script now uses curl.
+One run with it, on 12 cores and over 2.6 million entries, gave 1,301,000/s of recent blocks and 1,013,000/s from the genesis. The share of pruned blocks in the second was not recorded.
+The indexer builds one partition at about 1,000,000 entries/s.
