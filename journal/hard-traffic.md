@@ -14,3 +14,35 @@ The limits on floods, new accounts and single senders had been tuned only in the
 | 2% bad signatures | 55,500; 61,200; 65,200 | 0.81; 0.75; 0.73 (0.85) | 1,894; 1,813; 1,756 |
 | One sender, 255,000 transfers/s offered | All | | 1,283; 1,276; 1,269 |
 | Two cores, 13 times their capacity, against 2.6 times | 28,600; 35,800; 35,900 | 0.81; 0.96; 0.89 | 2,607; 2,503; 2,287 |
+
+A case with cards gave 0.29, but most of its captures named holds that had been refused. Cards are therefore compared below capacity.
+
+## Changes
+
+| Gap | Change | Its own gain |
+|---|---|---|
+| Bystanders | [Express checks](express-checks.md) | 190 ms of the median |
+| Their connection's flood | [A limit on its first block](known-16-first-tick.md) | The simulation's p99 is within its bound |
+| New recipients | [One curve test per block](opening-accounts.md#one-test-per-block) | 0.7 of 1.85 µs in each replica's engine |
+| Bad signatures | The search stores its multiples as addends | 12% of the search: 3.35 to 2.96 µs with AVX-512, and 9.5 to 8.0 with AVX2, on a Zen 5 |
+| | A forging connection's batches have 2,048 signatures, not 683 | About 4% of the library's check, near the noise |
+| Cards | [Extensions and counters](delegated-actions.md#speed) | A sixth of a step in the engine, and nothing measurable in whole servers |
+| An owner that forges | After the library has confirmed one forgery, the kernel alone rejects its batches | By count, each costs one check instead of six. With one shard of eight, the old cost could exceed that of all honest signatures |
+
+False hints need no such rule: they add only their own batch's square roots. Without hints, a signature takes 1.16 µs instead of 0.92. A test gives the job scheduler a full load's batches with one forger;
+neither case has run on real processes.
+
+Lowering the priority of the owners' checks below the verifiers' gave no result that the machine's noise did not hide, and helps only where both share cores.
+
+## Work units against time
+
+In the engine, on a Zen 5 with 11,250 payments per block, and 0.9 µs for each signature:
+
+| Message | Units in the window | µs | ns per unit |
+|---|---|---|---|
+| A payment and its credit | 74 | 1.43 | 19 |
+| The same to a new account | 85 | 2.0 | 24 |
+| An authorization, its capture and the credit | 151 | 5.1 | 34 |
+
+A verifier measures its speed on the current mix, so only a sudden change of the mix makes a grant wrong, by at most that ratio and for about a tick. All are far below the 100 ns for which
+the block limits are sized. So the declared work stays: raising it for holds would change the protocol for no measured gain.
