@@ -46,3 +46,28 @@ In the engine, on a Zen 5 with 11,250 payments per block, and 0.9 µs for each s
 
 A verifier measures its speed on the current mix, so only a sudden change of the mix makes a grant wrong, by at most that ratio and for about a tick. All are far below the 100 ns for which
 the block limits are sized. So the declared work stays: raising it for holds would change the protocol for no measured gain.
+
+## Afterwards
+
+7551ccda with that day's other changes, on another Zen 3, three runs with clean audits. The host withheld CPU time in the first.
+
+| Shape | Goodput per second | Ratio (target) | p99 in ms: another connection; the same |
+|---|---|---|---|
+| Ordinary | 82,600; 82,000; 76,100 | | 1,743; 1,990; 1,547 |
+| All recipients new | 72,100; 72,500; 78,900 | 0.87; 0.89; 1.04 (0.8) | 1,775; 2,012; 1,584 |
+| All into one shard | 83,100; 84,200; 76,100 | 1.01; 1.03; 1.00 (0.8) | 1,723; 1,537; 1,835. On the same: 2,725; 3,107; 2,795, none refused |
+| 2% bad signatures | 64,100; 59,900; 63,500 | 0.78; 0.73; 0.84 (0.85) | 1,802; 1,757; 1,600 |
+| Two cores, 14 times their capacity, against 2.8 times | 32,800; 34,000; 32,300 | 0.90; 0.92; 0.93 | 1,729; 1,856; 2,022 |
+
+`cards.toml` at 0.35 of its duration, on all 32 cores, settled 75,000 purchases/s. The p99 was 975, 715 and 709 ms for authorizations, and 1,472, 1,283 and 1,281 for captures.
+A step took 87.7, 71.3 and 70.1 µs of server CPU, against 60.5, 60.6 and 63.6 for 150,000 plain payments/s. By CPU, purchases so reach 0.34, 0.42 and 0.45 of the plain rate (0.5). Only 43% of those steps were captures.
+
+With 37 validators, committees of 23 and 30,000 payments/s on a shared machine, the verifiers took 3.59, 3.31 and 3.55 cores, against 3.62, 3.33 and 3.31 in 0.6.0. The collators took about a tenth more,
+in a build without link-time optimization. Committees have not been compared at a high load.
+
+## What stands in the way
+
+- **Bystanders.** On four saturated cores, blocks are final after 150 to 360 ms at the median, and 1.5 s leaves 290 for the slowest. On a flood's own connection they also wait for its next flush; that share was not measured.
+  A connection that overloads with ordinary payments, or with one sender's, delays and refuses all of its payments alike.
+- **Bad signatures.** The search needs about 70 point additions per key, whatever the method, and the owner's independent check comes on top.
+- **Cards.** A step writes an extension, hashes it, and hashes a leaf of three times the size. No single function has over a tenth of the difference.

@@ -23,3 +23,5 @@ something else. That needs no word from the destination, and a payroll on its ow
 arrived. So once an owner sees such a flood, its block may only double, or take an equal share, as after a backlog. The excess then misses a flush and is refused. A burst with a connection of its own still gets the whole window.
 
 **Test:** `heavy_flood_into_one_shard_spares_other_payments`, which failed before.
+
+**Left.** On four saturated real cores, such payments still have a [p99 of about 3 s](hard-traffic.md#afterwards).
