@@ -57,6 +57,11 @@ One shard of 16 million on one machine, with the address files paged out once, a
 | After (dev profile), the same | None, twice | 1,518 and 1,922 ms |
 | After, paged out 5 s earlier | None | 1,228 ms |
 
+## `large_state.toml`
+
+One run of 739368cf on one machine with 32 cores, with a clean audit: at 75,000 payments per second, every payment settled. The p99 was 1,292 ms in the steady phase, 1,275 after the wipe and 1,284 after the restart.
+Blocks resumed 2.5 s after the restart of every process, with a warm page cache.
+
 ## A page cache that is too small
 
 One shard of 16 million, with one verifier and two collators on one disk, at a load average of about 140 on 32 cores. Before those two changes. Twice a second, a script paged the address files out, which left 3% to 6% cached. One run:

@@ -91,6 +91,15 @@ The workloads for one machine have 40 validators and 20,000 payments/s. One run 
 | The same, with Frankfurt paused | **1,746** | **3,011** | **1,850** | **2,036** | **1,748** | **1,902** |
 | `continent.toml` | **1,414** | **2,595** | **1,391** | **1,418** | **1,409** | **1,939** |
 
+At 739368cf, with the optimistic proposal, the machine's host was not idle. Its cores waited for the host for 569 s in the first run and 86 s in the second, against 2 to 25 s above:
+
+| p99 in ms | Steady | While it fails | Down | While it returns | Afterwards | Longest gap |
+|---|---|---|---|---|---|---|
+| `world.toml`; 3,975 payments did not settle during the return | 5,363 | **3,211** | 2,423 | 2,539 | 2,201 | **2,090** |
+| The same, with Oregon killed | **1,721** | **3,363** | **1,892** | 2,631 | **1,759** | **2,495** |
+
+The first needs repeating on a quiet host. The reason for its unsettled payments was not recorded.
+
 ## Small machines
 
 The rehearsal ran 900 verifiers on set A: each consensus process pinned to one core, and its validator's five others to three. The run on one-core machines (Zen 4, c5dd1a40) had 70 validators of six, and 64 one-core collators.
