@@ -4,7 +4,7 @@
 
 A process's id was its index in `topology.json`. The handshake, the gate, the replicas' peer tables and the SDK's collator list all read that file
 once. A newcomer must sync *beside* the member that it replaces, so both need an identity at once, and after a full replacement the file names no
-running member at all. This entry covers the network, the replicas and the commands; how consensus ends an epoch is in [the manual](../docs/epochs.md).
+running member at all. This entry covers the network, the replicas and the commands; how consensus ends an epoch is in [the manual](../docs/internals/epochs.md).
 
 ## Identity and addresses
 

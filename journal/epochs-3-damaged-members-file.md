@@ -2,7 +2,7 @@
 
 **Found by** an independent model that tested the fixes.
 
-- **Promise.** docs/recovery.md, "Limits": "`propose` fails if `members.json` shows one". A loss.
+- **Promise.** docs/operations/recovery.md, "Limits": "`propose` fails if `members.json` shows one". A loss.
 - **Trigger.** A validator is removed after a backup. The replicas and the archive are restored, and one bit of `members.json` flips.
 - **Result.** `recover resume` exits with 0, says "drops no known final block", and never names the file. It prints only the usual UNKNOWN line. The plan it applies precedes 64 settled payments, and includes the removed validator.
 - **Cause.** Since 1acad56, `read_membership` returns `None` for a damaged file, so the check in `Plan::create` sees epoch 0. The command does not print the `tracing` warning.

@@ -33,7 +33,7 @@ would then return after the retraction under the same id, and a receiver would i
 
 ## Speed
 
-The method is in `docs/feed.md`. Each column had its own chain, with the same workload, at a load average of 50 to 115, so only large differences and CPU times count.
+The method is in `docs/integration/feed.md`. Each column had its own chain, with the same workload, at a load average of 50 to 115, so only large differences and CPU times count.
 The three changes were measured together, but each row is mostly one's.
 
 | Reader | Before, two runs | After | Cause and change |

@@ -1,7 +1,7 @@
 # Independent check of 0.7.0
 
 **Problem.** Version 5 adds sites, rotating leaders, delegated actions, change files, an upgrade and the feed. Only their authors had tested them.
-This check recorded what clients sent and received while processes failed, and compared that with the [promises](../docs/architecture.md#promises), using [`checks/`](../docs/checking.md).
+This check recorded what clients sent and received while processes failed, and compared that with the [promises](../docs/internals/architecture.md#promises), using [`checks/`](../docs/internals/checking.md).
 It ran on one machine of 32 cores with a load average of 50 to 170, on several commits before the release. It did not run on the released commit.
 
 ## Promises
@@ -47,7 +47,7 @@ It ran on one machine of 32 cores with a load average of 50 to 170, on several c
 | 4 | A relay that had fallen behind the collators' logs got 2,500 entries/s | The indexer loaded each block once per shard, asked the replicas first, and bisected the archive twice | Exports share loaded blocks: 34,000 to 41,000 entries/s. `single_blocks_in_any_order_equal_those_of_one_export` checks the content, and the rule `relay` the speed |
 | 5 | **Open, seed-7200589.** A wiped standby stayed unready for over 37 s. No answer was wrong | It waited in `download_final_blocks` for the last provider, which was connected and never answered. Why it did not is unknown | None. The seed passes since the messages changed, which proves no fix |
 | 6 | **Open, clocks-4.** With the wall clocks of three validators of seven a day ahead, the chain did not resume after a recovery | A recovery [resumes at the later clock](clocks-1-stale-clock-after-a-recovery.md), so no five validators agreed on the time | None. The guide already requires right clocks, and the chain resumes once they are corrected. `recovery_resumes_although_two_wall_clocks_are_ahead` is expected to fail |
-| 7 | `cancel` cannot decide a payment under an unknown or replaced hold | The account no longer stores that hold, or never did | [Documented](../docs/idempotency.md) |
+| 7 | `cancel` cannot decide a payment under an unknown or replaced hold | The account no longer stores that hold, or never did | [Documented](../docs/integration/idempotency.md) |
 
 The tests of findings 1 and 2 failed before their fixes. That of finding 3 did not run without its fix.
 

@@ -2,7 +2,7 @@
 
 **Problem.** The audit and the simulator were written beside the product and use its types, so they can share its mistakes.
 `checks/` was written from the documents by someone who had written none of the product. One rule came from the source, because
-no document had it: an address's shard. [docs/checking.md](../docs/checking.md) maps each rule to a violation.
+no document had it: an address's shard. [docs/internals/checking.md](../docs/internals/checking.md) maps each rule to a violation.
 
 ## Promises
 
@@ -81,7 +81,7 @@ The first run had no safety violation, but 14 settlement gaps of up to 13 s whil
 at fault: 80-87 of its requests were waiting out a 25 s timeout on connections to a gateway that had lost power, so it sent
 almost nothing. The SDK's background load, which has keepalives, settled at its full rate meanwhile. The recorder now uses TCP
 keepalive; limits, faults and seed are unchanged. A second model reviewed the record and agreed on all 14, noting that the dead
-sockets are inferred from timing. `docs/api.md` now tells HTTP clients the same.
+sockets are inferred from timing. `docs/reference/api.md` now tells HTTP clients the same.
 
 The second run had no violation: 8,601 payments, 20,790 balance reads, 468 proofs, and outside faults a longest block gap of
 610 ms and a longest settlement gap of 1,256 ms.
@@ -90,7 +90,7 @@ The second run had no violation: 8,601 payments, 20,790 balance reads, 468 proof
 
 Replicas now execute costly messages before their tick. A stale result could leave every balance right and only an account's
 digest wrong, on all validators alike, and the checker would have passed it. So it now recomputes each block's state root, digests
-included, and four more hashes. They matched on the first try, from `docs/protocol.md` alone. It also checks refusals, resumed
+included, and four more hashes. They matched on the first try, from `docs/internals/protocol.md` alone. It also checks refusals, resumed
 subscriptions and that throttles lift, and detects all 29 alterations. New traffic: a debit that races with the credit that funds it,
 forwarding into a backlog while the rule changes, and 20 s bursts of 20,000 payments per second over 600.
 
@@ -279,16 +279,16 @@ Gaps are outside fault rounds. All runs had two gateways and one recovery, and a
 **Findings.**
 
 1. **A recovery took chain time from the wall clocks.** In the first `short` run all clocks were 30 minutes ahead during the recovery, and chain
-   time stayed that far ahead. `docs/clocks.md` had stated this only for reboots, but `recover apply` also discards the stored clock. A wiped
+   time stayed that far ahead. `docs/operations/clocks.md` had stated this only for reboots, but `recover apply` also discards the stored clock. A wiped
    quorum has none, so the product is unchanged: the runbook now says to correct the clocks first. **The test was changed** to follow that step,
    with a reviewer's agreement.
 2. **An indexer exited if it started during an archive outage.** Fixed in ff44888.
 3. **One payment that 0.3.0 had reported as `superseded` was later `pruned`.** It allowed gaps, and a version 1 leaf cannot prove that a number was
    skipped. That cause comes from reading the indexer; the record was not kept. The check had required only executed payments to keep their results.
    It now requires that of all, except for such skips.
-4. **A fee pool's entry in a trace includes the collected fees in its `amount`.** No document said so; `docs/money.md` and the replay now do.
+4. **A fee pool's entry in a trace includes the collected fees in its `amount`.** No document said so; `docs/integration/money.md` and the replay now do.
 5. **Backups from before the upgrade forked the chain.** Five of seven validators and all collators were restored from copies that only 0.3.0 had
-   opened. They migrated again and finalized other blocks. `docs/forks.md` listed that as undetectable. Both gateways halted within 4 s, and
+   opened. They migrated again and finalized other blocks. `docs/operations/forks.md` listed that as undetectable. Both gateways halted within 4 s, and
    `recover approve` refused the plan, but nothing stopped the validators. The archiver halted over 80 s later, when the fork reached its height. After
    the indexer was wiped and the gateways restarted, clients followed the fork, and payments ran on both branches. **This is not fixed;** `docs/migration.md` now warns of it.
    Schedule 9514 takes its backups after the migration instead.

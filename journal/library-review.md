@@ -9,7 +9,7 @@ only the rows that name a test were also run. [client-trust.md](client-trust.md)
 |---|---|
 | `rubicon genesis --limits` accepted any values. Twice the default `max_block_work` allows a slice above the network's 64 MiB, which would stop its destination shard forever | Refused at genesis: `block_size.rs`, `limits_that_exceed_a_message_are_refused`. A genesis edited by hand is not checked |
 | `merkle::hash_blocks` calls `blake3::platform`, "undocumented and unstable", under the requirement `1.8`. Only 64-byte inputs were compared with plain BLAKE3 | Version pinned. `batched_hashing_equals_plain_blake3` covers 64 to 1,024 bytes and every count up to 33 |
-| Under ZIP-215, anyone can sign for a key of small order, the all-zero address included | Stated in `docs/api.md` |
+| Under ZIP-215, anyone can sign for a key of small order, the all-zero address included | Stated in `docs/reference/api.md` |
 
 ## commonware-consensus 2026.10.0
 
@@ -30,7 +30,7 @@ Against the module documentation of `simplex`, and `construct_notarize` and `con
 Two deliberate differences cost only liveness. The guard also withholds notarize votes in a nullified term, which the
 library never does, and a full event queue drops a vote request.
 
-One limit remains, as `docs/consensus.md` says: a disk rolled back to exactly the peers' highest view looks current.
+One limit remains, as `docs/internals/consensus.md` says: a disk rolled back to exactly the peers' highest view looks current.
 A nullify or finalize vote in that view, or a vote in the next, is then known only if a responding peer remembers it.
 
 ## Other libraries
@@ -107,7 +107,7 @@ The report's figures match their definitions, with two approximations. `settled_
 duplicate later settles. A diff fault counts as resumed when the withheld messages are read, even into an open range.
 
 Wiping or rolling back every process, which is outside the fault model, loses final blocks. The audit reported 1,994 and
-1,859 violations, so it detects a real loss end to end. `docs/audit.md` now says what a record cannot show.
+1,859 violations, so it detects a real loss end to end. `docs/reference/audit.md` now says what a record cannot show.
 
 Not changed: after all collators are down for 6 s, 420 of 10,813 good payments were refused as `destination_congested`.
 A shard whose only later payments are already expired has the resume time `null`, as the definition implies.

@@ -3,7 +3,7 @@
 ## Problem
 
 Only stopped validators could end an epoch, and every process then executed itself again, reloaded its snapshots and lost its mempool.
-A change of members must refuse no payment and keep block intervals within 1.2 s. [The manual](../docs/epochs.md#ending-an-epoch-on-a-running-chain) has the result.
+A change of members must refuse no payment and keep block intervals within 1.2 s. [The manual](../docs/internals/epochs.md#ending-an-epoch-on-a-running-chain) has the result.
 
 ## Options
 

@@ -8,7 +8,7 @@ test needed a network, a store and a runtime. Nine files imported each other.
 
 ## Design
 
-[The manual](../docs/consensus.md#the-state-machine) has the result, and [Live epochs](live-epochs.md) how a process replaces its machine.
+[The manual](../docs/internals/consensus.md#the-state-machine) has the result, and [Live epochs](live-epochs.md) how a process replaces its machine.
 Options were rejected by reasoning unless they have a number.
 
 | Question | Rejected | Chosen |

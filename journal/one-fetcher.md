@@ -7,7 +7,7 @@ None depended on the distance to the peer. Catch-up had a window of its own, and
 
 ## Decision
 
-`rubicon-fetch` has one table of peers, one estimate of the link and one search, all without I/O. [Fetching](../docs/fetching.md) has the rules.
+`rubicon-fetch` has one table of peers, one estimate of the link and one search, all without I/O. [Fetching](../docs/internals/fetching.md) has the rules.
 
 | Question | Options | Choice |
 |---|---|---|

@@ -14,7 +14,7 @@ validators that each re-execute and store everything, and 3 signers per block. E
 ## Results
 
 `rubicon bench workloads/...` with nothing else running, one run each unless stated. Latency is from submit to
-settled; the p99.9 is that of the last run. CPU is the sum over all server processes. Memory includes [`min_resident_mib`](../docs/deployment.md#configtoml).
+settled; the p99.9 is that of the last run. CPU is the sum over all server processes. Memory includes [`min_resident_mib`](../docs/operations/deployment.md#configtoml).
 
 | Workload | Hardware | Payments/s | p99, p99.9 (ms) | CPU per payment | Verifier memory |
 |---|---|---|---|---|---|
@@ -135,7 +135,7 @@ disk. Unless stated, there are 4 validators that each re-execute and store every
 
 `rubicon bench workloads/NAME.toml --duration-scale 0.3`, one run each unless stated. The measured phase lasts 9 to 12 s, so
 no run crosses a pruning cycle. Latency is from submit to settled. CPU is the sum over all server processes, and memory
-includes [`min_resident_mib`](../docs/deployment.md#configtoml).
+includes [`min_resident_mib`](../docs/operations/deployment.md#configtoml).
 
 | Workload | Payments/s | p99; p99.9 (ms) | Tick to final: p50; p99 (ms) | CPU per payment | Verifier memory |
 |---|---|---|---|---|---|
@@ -205,7 +205,7 @@ as many expired, duplicate or forged ones, and up to 1,918 beside a stream with 
 
 ### A deep backlog
 
-[`deep_backlog range`](../docs/benchmarking.md) in version 0.2.0, as collator / verifier. Each figure is one run on 8 cores.
+[`deep_backlog range`](../docs/reference/benchmarking.md) in version 0.2.0, as collator / verifier. Each figure is one run on 8 cores.
 
 | Queued for one account | 30,000 | 3 million |
 |---|---|---|

@@ -11,7 +11,7 @@ The simulation could show none of this, because a job's duration did not depend 
 
 ## Design
 
-[The manual](../docs/overload.md#the-window) has the rules. These are the choices behind them. Options were rejected by reasoning unless
+[The manual](../docs/operations/overload.md#the-window) has the rules. These are the choices behind them. Options were rejected by reasoning unless
 they have a number.
 
 | Question | Rejected | Chosen |

@@ -37,7 +37,7 @@ With that prototype, an owner that sends its header and withholds its block stop
 
 ## Decision: receipts
 
-[The rules](../docs/consensus.md#optimistic-proposals) keep all five hops from the seal, but run the execution beside the second. The cycle that must fit in a tick then has three hops and the leader's execution, or four hops and an owner's.
+[The rules](../docs/internals/consensus.md#optimistic-proposals) keep all five hops from the seal, but run the execution beside the second. The cycle that must fit in a tick then has three hops and the leader's execution, or four hops and an owner's.
 
 **Safety.** A tick vote says that its signer has re-executed, checked and stored a block. For an optimistic header, the notarize vote says the same:
 

@@ -15,6 +15,6 @@ names the payment that took that number. So a status needs the sender's token un
 **The second hole was in `Submit`,** which stays open to all. An expired payment is refused before its signature is checked, and the proof of its expiry is the sender's account with its balance.
 Ports now remove such accounts from the evidence, unless the stream's token covers them.
 
-**Left open.** An account's proof includes its neighbors' leaves, and a refusal tells whether a sender exists. Closing the first needs salted leaves, which cost every payment a hash. `docs/privacy.md` lists both.
+**Left open.** An account's proof includes its neighbors' leaves, and a refusal tells whether a sender exists. Closing the first needs salted leaves, which cost every payment a hash. `docs/operations/privacy.md` lists both.
 
 One test lists every gRPC method and HTTP path as public or private, so a new one fails until it is classified.

@@ -15,7 +15,7 @@ Two consequences were not obvious:
 
 - A recovery never goes below a known start. An archiver that stored starts as it learned them, hours ahead of its blocks, would leave an archive
   from which nothing can be recovered. So it writes the blocks up to the boundary, then the start, then later blocks. With several archivers, one can still store
-  the start before another has reached it. `docs/recovery.md` has a manual remedy. Running it on a devnet exposed an older fault: after any recovery that
+  the start before another has reached it. `docs/operations/recovery.md` has a manual remedy. Running it on a devnet exposed an older fault: after any recovery that
   dropped archived blocks, `devnet` refused to start, because it read the archive's markers without the recovery's start.
 - A block counts as lost when a quorum of voters lacks it. Old voters that have dropped a shard would give that answer, so it now needs the latest epoch's members.
 

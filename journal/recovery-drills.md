@@ -20,7 +20,7 @@ So the start alone cannot decide; "drops an unknown block" describes both.
 | Make a late block evidence of a fork, and halt | Keeps the money but stops the live chain, and lets a stray branch halt a real recovery |
 
 Chosen: the first two together, with the newest known block's time in the start as well. That time lets restored validators take a start that
-drops only what its signers knew, and tells `recover` which dropped blocks no plan has listed. The table is in `docs/recovery.md`.
+drops only what its signers knew, and tells `recover` which dropped blocks no plan has listed. The table is in `docs/operations/recovery.md`.
 
 The validators' answers are not verified. A Byzantine minority can only object, which matters only while at most a third have taken the start.
 

@@ -8,7 +8,7 @@ it from the documents and the binary. It read the source only to diagnose findin
 
 No run gave a wrong or changed answer, lost a final block, or forked. These remain:
 
-- A payment that release 0.3.0 skipped reads `pruned` ([residual risks](../docs/residual-risks.md)). The check exempts it.
+- A payment that release 0.3.0 skipped reads `pruned` ([residual risks](../docs/concepts/residual-risks.md)). The check exempts it.
 - A host that waits for its admission has no admin port, so `/health` fails. That is documented.
 - A copy of a payment on a second connection can supersede its predecessors, and `many_ranges.toml` opens no range ([measurements](release-measurements.md#unexpected-results)).
 

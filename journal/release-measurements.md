@@ -2,7 +2,7 @@
 
 These are the single-machine workloads on efb1e97, on one virtual machine with 32 Zen 5 cores and 125 GiB. Its host withheld up to 12% of the CPU time.
 The only later change to the servers is the [fix of a stall](release-check.md#findings) in 5e0e03b. Every audit was clean.
-[The manual](../docs/performance.md#results) has the rows that are not here.
+[The manual](../docs/reference/performance.md#results) has the rows that are not here.
 
 ## Against earlier releases
 

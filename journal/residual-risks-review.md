@@ -1,6 +1,6 @@
 # Residual risks review
 
-A model compared each row of [Residual risks](../docs/residual-risks.md) with the code, and asked whether a fix exists. Most arguments give two runs that look the same to whoever must decide,
+A model compared each row of [Residual risks](../docs/concepts/residual-risks.md) with the code, and asked whether a fix exists. Most arguments give two runs that look the same to whoever must decide,
 although the right answers differ. *Not tried* marks a part that has neither such an argument nor a failed attempt.
 
 ## Beyond the fault model

@@ -20,7 +20,7 @@ Unless a row names a test or a run, its fault was found by reading and not repro
 | A multicast envelope had lost its size limit. One frame of 64 MiB made each recipient allocate 384 MB, and as a stale forward it cost its sender nothing | Fixed, with a test |
 | An empty settler kept its pending probe across a recovery, so the dropped branch's position could settle the next debit early. Release 0.6.0 has this too | Fixed, with a test |
 | With several archivers per copy, a copy counted as current while one of them was down, so the pruning by one copy started only by chance | Fixed. `one_copy_suffices_while_one_archiver_of_the_other_is_down` failed first |
-| The rule for a deleted counter left its waiting payments without a proof of any result. No live counter is deleted yet | Fixed in [the rule](../docs/actions.md#delegated-actions) |
+| The rule for a deleted counter left its waiting payments without a proof of any result. No live counter is deleted yet | Fixed in [the rule](../docs/internals/actions.md#delegated-actions) |
 
 ## Smaller weaknesses, left as they are
 

@@ -6,6 +6,6 @@
 
 **Cause.** Only the changelog said that every process must restart.
 
-**Fix.** docs/upgrade.md says so too.
+**Fix.** docs/operations/upgrade.md says so too.
 
 **Test.** None, since only the manual changed. The tester's script follows the page.

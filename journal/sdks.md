@@ -38,7 +38,7 @@ A native extension could sign a batch on other cores, at the price of a wheel fo
 
 The test behind nginx found that grpc-js's `createSsl` prefers `GRPC_DEFAULT_SSL_ROOTS_FILE_PATH`, so reads worked while payments timed out. Both now use Node's roots.
 
-**Against the target of 10,000/s.** Alternating runs of 200,000 payments; `docs/idempotency.md` has other inputs.
+**Against the target of 10,000/s.** Alternating runs of 200,000 payments; `docs/integration/idempotency.md` has other inputs.
 
 | Load average of 32 cores | Python | TypeScript |
 |---|---|---|

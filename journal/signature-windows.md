@@ -9,7 +9,7 @@ nothing from a job of over 2,048: its windows stopped at 8 bits. A prototype for
 
 - A scalar has one limb per lane, and a vector addition adds one point to a bucket of each limb. Windows grow to 11 bits: 24 in all.
 - A weight has 64 bits, and is shifted by 0 to 3 words, by the signature's index. So four points `R` fill the lanes like one key, and a signature takes
-  30 additions instead of 48. [The manual](../docs/signatures.md#soundness) has the bound.
+  30 additions instead of 48. [The manual](../docs/internals/signatures.md#soundness) has the bound.
 - Hints, cached roots and square roots all end in one check of the curve equation, which shares its products with the addend.
 - Outside the point formulas, all arithmetic is on a type that is always reduced. The interval proof covers its operations, and so every formula over it.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 The promises must hold under overlapping faults that real test runs reach too rarely, and a failure
-must be repeatable. `docs/testing.md` describes the result.
+must be repeatable. `docs/internals/testing.md` describes the result.
 
 ## The executor
 

@@ -8,7 +8,7 @@ The aims were 32 bytes, 64 million accounts in 5 s, and 8 KB. [A library's disk-
 
 ## Decision
 
-Three columns, [all under the state root](../docs/block-format.md#state).
+Three columns, [all under the state root](../docs/reference/block-format.md#state).
 
 | Part | Bytes per account, computed |
 |---|---|
@@ -55,7 +55,7 @@ The index grows by one bucket per 64 accounts, so it has no step at which it sta
 
 ## Cold addresses
 
-A verifier reads a batch's senders when it decodes the batch, and its recipients if they arrive [by index](../docs/encodings.md#recipients-by-index). That is on a compute thread, before the block needs them.
+A verifier reads a batch's senders when it decodes the batch, and its recipients if they arrive [by index](../docs/reference/encodings.md#recipients-by-index). That is on a compute thread, before the block needs them.
 Other replicas first read a credit's recipient when they add the queue, 256 addresses per call. Nothing reads those ahead.
 
 ## What stays open

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Saturates a local cluster with each shape of traffic, and prints its goodput relative to ordinary payments.
 
-Linux only. Each case gets its own CPUs, so a large machine runs several at once. See docs/performance.md.
+Linux only. Each case gets its own CPUs, so a large machine runs several at once. See docs/reference/performance.md.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs `rubicon bench` on a local cluster beside busy loops, and prints the stress figures as JSON.
 
-Linux only. The servers use the first of this process's CPUs. See docs/performance.md for the cases.
+Linux only. The servers use the first of this process's CPUs. See docs/reference/performance.md for the cases.
 """
 
 import argparse

@@ -2,7 +2,7 @@
 """Replaces every validator and collator of a chain under load, and checks that clients notice nothing.
 
 `local` does everything on this machine. For separate machines, run `prepare`, copy the directory to each,
-start `rubicon host` there with the printed names, and then `run` on one more. See docs/reconfiguration.md.
+start `rubicon host` there with the printed names, and then `run` on one more. See docs/operations/reconfiguration.md.
 """
 
 import argparse

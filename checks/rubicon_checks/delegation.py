@@ -1,4 +1,4 @@
-"""One account's holds, grants and freeze, by the rules of docs/protocol.md.
+"""One account's holds, grants and freeze, by the rules of docs/internals/protocol.md.
 
 An account's earlier states share these values, so a change returns a new one.
 """
@@ -148,7 +148,7 @@ class Delegations:
         return replace(self, freeze=None) if payment.get("unfreeze") else self
 
     def encode_values(self) -> dict[tuple[int, int], bytes]:
-        """Returns the extensions of docs/block-format.md, by tag and id."""
+        """Returns the extensions of docs/reference/block-format.md, by tag and id."""
         values = {}
         if order := self.freeze:
             reference = order.get("reference", "").encode()

@@ -1,4 +1,4 @@
-"""What one message does to its account, by the rules of docs/protocol.md and docs/money.md."""
+"""What one message does to its account, by the rules of docs/internals/protocol.md and docs/integration/money.md."""
 
 import struct
 from dataclasses import dataclass, field

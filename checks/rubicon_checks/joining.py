@@ -1,4 +1,4 @@
-"""Creates the members that replace others. See docs/reconfiguration.md."""
+"""Creates the members that replace others. See docs/operations/reconfiguration.md."""
 
 import json
 import subprocess

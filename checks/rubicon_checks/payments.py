@@ -1,4 +1,4 @@
-"""Addresses, payment ids and signatures, as docs/api.md specifies them."""
+"""Addresses, payment ids and signatures, as docs/reference/api.md specifies them."""
 
 import struct
 from functools import cache

@@ -1,4 +1,4 @@
-"""Changes the fee and a limit of the running chain. See docs/reconfiguration.md."""
+"""Changes the fee and a limit of the running chain. See docs/operations/reconfiguration.md."""
 
 import re
 import struct

@@ -1,7 +1,7 @@
 """Upgrades a chain of an earlier release under traffic, and kills the upgrade again and again.
 
 The replay knows only today's blocks. So this check compares answers before and after the upgrade
-with each other, with the balances and with the feed. See docs/upgrade.md.
+with each other, with the balances and with the feed. See docs/operations/upgrade.md.
 """
 
 import random

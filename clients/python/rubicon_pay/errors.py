@@ -8,7 +8,7 @@ class ApiError(Exception):
 
 
 class AccessError(ApiError):
-    """A read needs a token that is valid and covers it (`docs/privacy.md`)."""
+    """A read needs a token that is valid and covers it (`docs/operations/privacy.md`)."""
 
 
 class HistoryDroppedError(Exception):

@@ -1,4 +1,4 @@
-"""The signing format, which `docs/api.md` specifies."""
+"""The signing format, which `docs/reference/api.md` specifies."""
 
 import struct
 from collections.abc import Sequence

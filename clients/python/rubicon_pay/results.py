@@ -24,7 +24,7 @@ class Result(NamedTuple):
 
     idempotency_key: str
     status: str
-    """A status of `docs/api.md`, or `cancelled`."""
+    """A status of `docs/reference/api.md`, or `cancelled`."""
     is_debited: bool | None
     """False means that this key never pays. None is undecided: retry with the same key."""
     id: str = ""

@@ -1,4 +1,4 @@
-"""The SQLite file of signed payments. `docs/idempotency.md` has its format."""
+"""The SQLite file of signed payments. `docs/integration/idempotency.md` has its format."""
 
 import asyncio
 import contextlib

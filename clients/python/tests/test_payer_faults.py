@@ -88,7 +88,7 @@ def scenario(devnet: Devnet, tmp_path: Path) -> Iterator[Scenario]:
 
 
 def test_example_of_the_manual_pays_once(scenario: Scenario, tmp_path: Path) -> None:
-    page = (Path(__file__).parents[3] / "docs/python.md").read_text()
+    page = (Path(__file__).parents[3] / "docs/integration/python.md").read_text()
     example = page.split("```python")[1].split("```")[0]
     example = example.replace("http://127.0.0.1:7700", scenario.url)
     example = example.replace("alice.key", str(scenario.key_path))

@@ -113,7 +113,7 @@ export class Client {
     return this.#readLines(this.#createUrl(["accounts", address, "events"], { cursor }), "data:");
   }
 
-  /** Yields the pages of `docs/feed.md`. After an ApiError, resume from the last `next_cursor`. */
+  /** Yields the pages of `docs/integration/feed.md`. After an ApiError, resume from the last `next_cursor`. */
   watchFeed(query: FeedQuery): AsyncGenerator<Schemas["FeedPageJson"], void> {
     return this.#readLines(this.#createUrl(["feed"]), "", JSON.stringify(query));
   }

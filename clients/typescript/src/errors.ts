@@ -3,7 +3,7 @@ export class ApiError extends Error {
   override name = "ApiError";
 }
 
-/** A read needs a token that is valid and covers it (`docs/privacy.md`). */
+/** A read needs a token that is valid and covers it (`docs/operations/privacy.md`). */
 export class AccessError extends ApiError {
   override name = "AccessError";
 }

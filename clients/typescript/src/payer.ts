@@ -43,7 +43,7 @@ function unwrapAnswer(answer: Answer): Result {
   return answer;
 }
 
-/** Pays each idempotency key at most once, across crashes and processes (`docs/typescript.md`). */
+/** Pays each idempotency key at most once, across crashes and processes (`docs/integration/typescript.md`). */
 export class Payer {
   readonly #pipeline: Pipeline;
   readonly #timer = setInterval(() => this.#enforceTimeouts(), TIMEOUT_INTERVAL_MS);

@@ -4,7 +4,7 @@ import {
   Reason as ProtoReason,
 } from "./generated/rubicon_pb.js";
 
-/** A status of `docs/api.md` that can describe a key, or `cancelled`. */
+/** A status of `docs/reference/api.md` that can describe a key, or `cancelled`. */
 export type Status =
   Exclude<Lowercase<keyof typeof PaymentStatus>, "expired" | "superseded"> | "cancelled";
 export type Reason = Exclude<Lowercase<keyof typeof ProtoReason>, "none">;

@@ -1,4 +1,4 @@
-/** The SQLite file of signed payments, as `docs/idempotency.md` describes it. Bytes pass as hex. */
+/** The SQLite file of signed payments, as `docs/integration/idempotency.md` describes it. Bytes pass as hex. */
 
 import { writeFile } from "node:fs/promises";
 import { resolve } from "node:path";

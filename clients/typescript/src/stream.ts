@@ -50,7 +50,7 @@ export function openChannel(url: string): grpc.Client {
   });
 }
 
-/** Keeps calls within a proxy's limit on a request body (`docs/load-balancers.md`). */
+/** Keeps calls within a proxy's limit on a request body (`docs/operations/load-balancers.md`). */
 class CallLimit {
   #maxBytes = Number.POSITIVE_INFINITY;
   #fullCallCount = 0;

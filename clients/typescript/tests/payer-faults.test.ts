@@ -96,7 +96,7 @@ class Scenario {
 
 test("the example of the manual compiles, and pays once", async (context) => {
   const { directory, recipient } = new Scenario(context);
-  const page = readFileSync(join(ROOT, "docs/typescript.md"), "utf8");
+  const page = readFileSync(join(ROOT, "docs/integration/typescript.md"), "utf8");
   const example = (/```ts\n(.*?)```/s.exec(page)?.[1] ?? "")
     .replace("http://127.0.0.1:7700", devnet.url)
     .replace("alice.key", devnet.getKeyPath(0));

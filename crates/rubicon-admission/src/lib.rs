@@ -13,7 +13,7 @@
 //! | `dispatcher`, `session` | Create results, and buffer them for each client |
 //! | `evidence`, `account_proofs` | Prove outcomes, accounts and settlement, with the trees in `outcome_cache` |
 //!
-//! `docs/overload.md` describes the behaviour under load.
+//! `docs/operations/overload.md` describes the behaviour under load.
 
 mod account_proofs;
 mod actor;

@@ -1,4 +1,4 @@
-//! The evidence that servers send. `docs/proofs.md` has the layouts.
+//! The evidence that servers send. `docs/integration/proofs.md` has the layouts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;

@@ -1,4 +1,4 @@
-//! Read tokens: an operator's signed permission to read some accounts. `docs/privacy.md` describes them.
+//! Read tokens: an operator's signed permission to read some accounts. `docs/operations/privacy.md` describes them.
 //!
 //! ```text
 //! token  = "rbt_" hex(claims key:32 signature:64)

@@ -5,7 +5,7 @@
 //!
 //! Online: create an [`Audit`], call [`Audit::add_entry`] as data arrives, then pass the result
 //! of [`Audit::finish`], from every machine, to [`merge_summaries`]. Offline: [`audit_record`].
-//! `docs/audit.md` lists the checks and describes the record format.
+//! `docs/reference/audit.md` lists the checks and describes the record format.
 
 mod account_table;
 mod answers;

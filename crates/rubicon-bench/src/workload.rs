@@ -11,7 +11,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::faults::Fault;
 
-/// A parsed and validated workload file. `docs/benchmarking.md` describes the format.
+/// A parsed and validated workload file. `docs/reference/benchmarking.md` describes the format.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Workload {

@@ -2,7 +2,7 @@
 //!
 //! [`start_validator`] runs Simplex consensus and provides final blocks to followers.
 //! [`start_follower`] verifies and applies the blocks of one provider. Both return a
-//! [`MasterChain`]. `docs/consensus.md` describes the protocol.
+//! [`MasterChain`]. `docs/internals/consensus.md` describes the protocol.
 //!
 //! The decisions are in `machine`, which has no I/O. A `driver` runs it, and the `runner` replaces
 //! both at each epoch.

@@ -498,7 +498,7 @@ fn unusable_host_addresses_are_refused() {
 
 #[test]
 fn documented_host_list_gives_each_host_one_validator_and_four_collators() {
-    let (_, example) = include_str!("../../../docs/deployment.md")
+    let (_, example) = include_str!("../../../docs/operations/deployment.md")
         .split_once("```toml")
         .unwrap();
     let hosts: HostList = toml::from_str(example.split_once("```").unwrap().0).unwrap();

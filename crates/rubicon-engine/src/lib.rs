@@ -6,8 +6,8 @@
 //! [`ShardState`]. A replica that restarts or catches up
 //! uses [`Engine::decode_block`] and [`Engine::apply_block`] instead, which execute nothing.
 //!
-//! The crate has no I/O, clock or async code. `docs/protocol.md` specifies its rules, and
-//! `docs/block-format.md` its formats. `examples/custom_executor.rs` shows an executor other than payments.
+//! The crate has no I/O, clock or async code. `docs/internals/protocol.md` specifies its rules, and
+//! `docs/reference/block-format.md` its formats. `examples/custom_executor.rs` shows an executor other than payments.
 
 mod application;
 mod block;

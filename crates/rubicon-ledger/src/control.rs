@@ -1,4 +1,4 @@
-//! The controllers of a chain, and what their orders store. `docs/controls.md` has the rules.
+//! The controllers of a chain, and what their orders store. `docs/integration/controls.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, ControllerKeys, Hash};

@@ -2,7 +2,7 @@
 //!
 //! A counter decides who may sign, what they may spend, and which numbers are used. A *delegated*
 //! payment runs on the account that it affects, but under a named counter. So neither the account's own
-//! payments nor those of another counter can delay it or take its number. `docs/actions.md` has the
+//! payments nor those of another counter can delay it or take its number. `docs/internals/actions.md` has the
 //! rules that a new counter must meet.
 
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,4 +1,4 @@
-//! Grants: another key's right to pay from an account. `docs/grants.md` has the rules.
+//! Grants: another key's right to pay from an account. `docs/integration/grants.md` has the rules.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rubicon_types::{Address, Hash};

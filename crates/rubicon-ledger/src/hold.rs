@@ -1,4 +1,4 @@
-//! Holds: money that stays in the payer's balance, reserved for one payee. `docs/holds.md` has the rules.
+//! Holds: money that stays in the payer's balance, reserved for one payee. `docs/integration/holds.md` has the rules.
 
 use std::io;
 

@@ -1,7 +1,7 @@
 //! The formats and rules of payments. The feature `executor` adds their execution by the engine.
 //!
 //! [`Outcome`] and [`TransferKind`] state the rules, and
-//! `docs/block-format.md` has the formats. This crate has no I/O, clock or async code.
+//! `docs/reference/block-format.md` has the formats. This crate has no I/O, clock or async code.
 
 // A new action, outcome or balance kind must fail to compile wherever it is not handled.
 #![deny(

@@ -1,6 +1,6 @@
 //! Reads the data of protocol versions 1 to 4, which releases up to 0.6.0 wrote.
 //!
-//! The formats here are frozen, and `docs/legacy-formats.md` specifies them. Nothing executes a
+//! The formats here are frozen, and `docs/reference/legacy-formats.md` specifies them. Nothing executes a
 //! message, applies a master block or checks a signature. Only [`view`] names a format of the live
 //! protocol, so the others cannot change with it.
 //!

@@ -7,7 +7,7 @@
 //! response stream through [`Permit::attach`] or [`produce_in_task`].
 //! It asks [`ReadAccess`] before it reads an account, a payment or a block.
 //!
-//! `docs/overload.md` states the limits, and who is refused or disconnected at one.
+//! `docs/operations/overload.md` states the limits, and who is refused or disconnected at one.
 
 mod acceptor;
 mod caller;

@@ -1,4 +1,4 @@
-//! What a caller may read on a port that requires read tokens. `docs/privacy.md` states the rules.
+//! What a caller may read on a port that requires read tokens. `docs/operations/privacy.md` states the rules.
 
 use std::sync::{Arc, OnceLock};
 

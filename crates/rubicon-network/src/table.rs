@@ -56,7 +56,7 @@ impl Channel {
 }
 
 // Columns: senders, lane, routing, epoch_scope, max_bytes, message_cost_us, kib_cost_us, budget_ms_per_s.
-// Append new rows, and add them to `docs/network.md`; a test compares the two.
+// Append new rows, and add them to `docs/internals/network.md`; a test compares the two.
 declare_channels! {
     /// Master proposals, votes and certificates.
     Consensus: Validators, Control, Relayed, SameEpoch, 8 * MIB, 100, 3, 50;

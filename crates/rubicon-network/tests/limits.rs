@@ -164,7 +164,7 @@ fn recent_messages_of_the_next_epoch_are_delivered_when_it_starts() {
 
 #[test]
 fn documentation_lists_every_channel_with_its_limits() {
-    let documentation = include_str!("../../../docs/network.md");
+    let documentation = include_str!("../../../docs/internals/network.md");
     let format_row = |channel: &Channel| {
         let policy = channel.get_policy();
         let epoch = match policy.epoch_scope {
@@ -187,7 +187,7 @@ fn documentation_lists_every_channel_with_its_limits() {
     missing_rows.retain(|row| !documentation.contains(row));
     assert!(
         missing_rows.is_empty(),
-        "docs/network.md lacks:\n{}",
+        "docs/internals/network.md lacks:\n{}",
         missing_rows.join("\n")
     );
 }

@@ -1,4 +1,4 @@
-//! Resumes a stopped or forked chain in a new epoch. `docs/recovery.md` is the runbook.
+//! Resumes a stopped or forked chain in a new epoch. `docs/operations/recovery.md` is the runbook.
 //!
 //! 1. [`Survey`] verifies what the disks and the archive hold, and finds each branch's newest master
 //!    block for which every shard's state and every message in flight survive.

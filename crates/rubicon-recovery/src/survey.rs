@@ -15,7 +15,8 @@ use crate::{
     loss::{DroppedHistory, Loss},
 };
 
-const START_HINT: &str = "a source holds that start (see \"Limits\" in docs/recovery.md)";
+const START_HINT: &str =
+    "a source holds that start (see \"Limits\" in docs/operations/recovery.md)";
 
 /// What the sources hold.
 #[derive(Debug, Serialize)]

@@ -1,4 +1,4 @@
-//! The relay: delivers the feed as signed webhooks and as PostgreSQL rows. `docs/feed.md` describes it.
+//! The relay: delivers the feed as signed webhooks and as PostgreSQL rows. `docs/integration/feed.md` describes it.
 //!
 //! Each receiver has its own feed, cursor and task, so a slow one delays only itself. The client
 //! derives every entry from verified blocks, so the relay trusts no server.

@@ -5,7 +5,7 @@
 //! recovers and drains, and checks the whole history. [`run_seed`] draws the parameters and the
 //! script from a seed. Every violation is a panic, and the same seed repeats it.
 //!
-//! `docs/testing.md` lists the checks and explains how to debug a seed.
+//! `docs/internals/testing.md` lists the checks and explains how to debug a seed.
 
 mod archive;
 mod byzantine;

@@ -11,7 +11,7 @@
 //! - An empty, restored or newly damaged directory is [incomplete](Store::is_incomplete).
 //! - After an I/O error, every later sync fails.
 //!
-//! `docs/storage.md` describes the file formats.
+//! `docs/internals/storage.md` describes the file formats.
 
 mod address_file;
 mod completeness;

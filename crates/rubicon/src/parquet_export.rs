@@ -1,4 +1,4 @@
-//! Writes the archive's executed messages as a Parquet file. `docs/archive.md` describes the columns.
+//! Writes the archive's executed messages as a Parquet file. `docs/operations/archive.md` describes the columns.
 
 use std::{collections::BTreeMap, ops::RangeInclusive, path::Path, sync::Arc};
 

@@ -1,5 +1,5 @@
 //! An escrow chain. A payer locks an amount for a payee, and later releases it, or reclaims it after
-//! a deadline. `docs/applications.md` explains the code.
+//! a deadline. `docs/internals/applications.md` explains the code.
 
 mod application;
 mod client;

@@ -1,4 +1,4 @@
-//! Checks the workspace against the section "Crates" of `docs/architecture.md`.
+//! Checks the workspace against the section "Crates" of `docs/internals/architecture.md`.
 
 mod legacy;
 mod modules;
@@ -52,7 +52,7 @@ fn get_path(relative_path: &str) -> PathBuf {
 
 /// Each crate's layer, from 1, as the table in the documentation gives it.
 fn read_layers() -> BTreeMap<String, usize> {
-    let text = fs::read_to_string(get_path("docs/architecture.md")).unwrap();
+    let text = fs::read_to_string(get_path("docs/internals/architecture.md")).unwrap();
     let rows = text
         .lines()
         .skip_while(|line| !line.starts_with("| Layer | Crate |"));

@@ -1,7 +1,7 @@
 //! Measures build time, restart time and memory of real processes while shard 0 has a backlog.
 //!
 //! `cargo run --release -p rubicon-bench --example deep_backlog -- range 3000000`; see
-//! `docs/benchmarking.md`. The backlog comes from signed payments, which a fault hook makes the
+//! `docs/reference/benchmarking.md`. The backlog comes from signed payments, which a fault hook makes the
 //! collators admit despite back-pressure.
 
 mod probe;

@@ -1,6 +1,6 @@
 //! Starts a local chain in which one validator or collator floods its peers, and measures the other shards.
 //!
-//! `cargo run --release -p rubicon-bench --example peer_floods`; see `docs/network.md`.
+//! `cargo run --release -p rubicon-bench --example peer_floods`; see `docs/internals/network.md`.
 
 #[path = "../common/load.rs"]
 mod load;

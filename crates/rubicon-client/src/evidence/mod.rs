@@ -1,7 +1,7 @@
 //! The evidence that servers send, and the rules that derive results from it. No I/O.
 //!
 //! Anyone may serve evidence. A [`Verifier`] turns it into [`VerifiedEvidence`], which decide a payment in its
-//! sender's shard, and a [`CreditTracker`] then decides its credits. `docs/proofs.md` has the rules
+//! sender's shard, and a [`CreditTracker`] then decides its credits. `docs/integration/proofs.md` has the rules
 //! and the layouts.
 
 mod credits;

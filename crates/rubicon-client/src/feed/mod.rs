@@ -1,7 +1,7 @@
 //! The feed: the statement entries of many accounts, as one ordered and resumable stream.
 //!
 //! It is derived from exported blocks, each checked against its final header, so no server can add,
-//! alter or hide an entry. `docs/feed.md` describes it.
+//! alter or hide an entry. `docs/integration/feed.md` describes it.
 
 mod accounts;
 mod blocks;

@@ -1,4 +1,4 @@
-//! Exported blocks in JSON. `docs/api.md` describes the fields.
+//! Exported blocks in JSON. `docs/reference/api.md` describes the fields.
 
 use rubicon_ledger::{Outcome, SignedPayment, Transfer, TransferKind};
 use rubicon_types::{

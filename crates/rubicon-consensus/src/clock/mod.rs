@@ -1,7 +1,7 @@
 //! Sets the process's chain clock from the validators', and keeps it near theirs.
 //!
 //! Until it is set, the clock counts from the last final block's time, so setting it never moves
-//! it far backward, and the process neither proposes nor votes for a block. `docs/clocks.md`
+//! it far backward, and the process neither proposes nor votes for a block. `docs/operations/clocks.md`
 //! describes the rules.
 
 mod record;

@@ -1,4 +1,4 @@
-//! An executor that overwrites accounts, and the state root as `docs/block-format.md` defines it.
+//! An executor that overwrites accounts, and the state root as `docs/reference/block-format.md` defines it.
 
 use rand::{RngExt, rngs::StdRng};
 use rubicon_engine::{

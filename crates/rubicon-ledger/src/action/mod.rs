@@ -1,4 +1,4 @@
-//! What a payment does. Each action has a module with its format and rules; `docs/actions.md` tells
+//! What a payment does. Each action has a module with its format and rules; `docs/internals/actions.md` tells
 //! how to add one.
 
 mod burn;

@@ -1,4 +1,4 @@
-//! Runs `docs/worked-example.md`, and checks the page's values against the engine's.
+//! Runs `docs/concepts/worked-example.md`, and checks the page's values against the engine's.
 
 use rubicon_engine::QueueInputs;
 use rubicon_ledger::{PaymentsBlock, PaymentsState, Transfer};
@@ -8,7 +8,7 @@ use rubicon_types::{
 
 use crate::harness::{Chain, EXECUTOR, Shard, create_transfers, get_address, write_snapshot};
 
-const PAGE: &str = include_str!("../../../../docs/worked-example.md");
+const PAGE: &str = include_str!("../../../../docs/concepts/worked-example.md");
 
 // The page's accounts. Even indexes are on shard 0.
 const H: u32 = 0;

@@ -1,4 +1,4 @@
-//! `rubicon recover`. `docs/recovery.md` is the runbook.
+//! `rubicon recover`. `docs/operations/recovery.md` is the runbook.
 
 use std::path::{Path, PathBuf};
 

@@ -1,4 +1,4 @@
-//! `rubicon upgrade`. `docs/upgrade.md` is the runbook.
+//! `rubicon upgrade`. `docs/operations/upgrade.md` is the runbook.
 
 use std::path::PathBuf;
 

@@ -1,4 +1,4 @@
-//! Converts a stopped chain of an earlier release. `docs/upgrade.md` is the runbook, and
+//! Converts a stopped chain of an earlier release. `docs/operations/upgrade.md` is the runbook, and
 //! `journal/version-boundary.md` the design.
 //!
 //! A plan holds the old data that the [`Conversion`] reads. Each later step repeats the conversion,

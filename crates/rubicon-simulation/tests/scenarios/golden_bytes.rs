@@ -1,5 +1,5 @@
 //! Stored and signed values of the current protocol version, which a simulated chain once made.
-//! They must decode, encode to the same bytes, and verify. `docs/testing.md` says how to replace them.
+//! They must decode, encode to the same bytes, and verify. `docs/internals/testing.md` says how to replace them.
 
 use std::{fs, path::PathBuf, sync::Arc};
 

@@ -16,7 +16,7 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 /// The arguments of `rubicon bench`.
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// The workload file; see docs/benchmarking.md.
+    /// The workload file; see docs/reference/benchmarking.md.
     workload: PathBuf,
     #[command(flatten)]
     output: OutputArguments,

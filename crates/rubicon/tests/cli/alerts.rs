@@ -60,7 +60,7 @@ fn every_metric_of_a_rule_or_panel_is_exported() {
 
 #[test]
 fn every_alert_is_tested_and_documented() {
-    let [tests, manual] = ["ops/alerts_test.yml", "docs/operations.md"]
+    let [tests, manual] = ["ops/alerts_test.yml", "docs/operations/monitoring.md"]
         .map(|path| read_text(&get_repository_path(path)));
     for alert in list_identifiers("ops/alerts.yml", "Rubicon") {
         assert!(

@@ -449,12 +449,15 @@ fn commands_of_the_guides_succeed() {
     };
     thread::scope(|scope| {
         for guide in [
-            (include_str!("../../../../docs/holds.md"), ""),
+            (include_str!("../../../../docs/integration/holds.md"), ""),
             (
-                include_str!("../../../../docs/grants.md"),
+                include_str!("../../../../docs/integration/grants.md"),
                 "left of its limit",
             ),
-            (include_str!("../../../../docs/controls.md"), "is frozen"),
+            (
+                include_str!("../../../../docs/integration/controls.md"),
+                "is frozen",
+            ),
         ] {
             scope.spawn(move || run_guide(guide));
         }

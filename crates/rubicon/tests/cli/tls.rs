@@ -1,4 +1,4 @@
-//! A chain whose collators, gateway and indexer all serve TLS, set up as `docs/deployment.md` says.
+//! A chain whose collators, gateway and indexer all serve TLS, set up as `docs/operations/deployment.md` says.
 
 use std::{
     fs, thread,

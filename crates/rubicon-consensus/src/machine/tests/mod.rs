@@ -1,4 +1,4 @@
-//! The rules of `docs/consensus.md`, one module per section. A test plays the peers, the engine and
+//! The rules of `docs/internals/consensus.md`, one module per section. A test plays the peers, the engine and
 //! the disk. The leader's choice of a proposal's time and content is tested in `rubicon-master`.
 
 mod early_proposals;

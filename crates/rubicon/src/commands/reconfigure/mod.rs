@@ -1,4 +1,4 @@
-//! `rubicon reconfigure`. `docs/reconfiguration.md` is the runbook.
+//! `rubicon reconfigure`. `docs/operations/reconfiguration.md` is the runbook.
 
 mod change_file;
 pub mod difference;

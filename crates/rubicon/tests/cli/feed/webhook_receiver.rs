@@ -1,4 +1,4 @@
-//! A webhook receiver that checks signatures, and follows the rules of `docs/feed.md`.
+//! A webhook receiver that checks signatures, and follows the rules of `docs/integration/feed.md`.
 
 use std::{
     collections::HashSet,

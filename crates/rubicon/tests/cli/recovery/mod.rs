@@ -1,4 +1,4 @@
-//! The runbook `docs/recovery.md`, on real processes. The gateway, the indexer and the archiver
+//! The runbook `docs/operations/recovery.md`, on real processes. The gateway, the indexer and the archiver
 //! keep running through each recovery.
 
 pub mod chain;
