@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Lints and type-checks the checker, and runs its short version. See docs/internals/checking.md.
+# Lints and type-checks the checker, and runs its short version. See checks/README.md.
 # Usage: checks/check.sh PATH_TO_RUBICON_BINARY
 set -euo pipefail
 binary=$(realpath "${1:?expected the path of the rubicon binary}")

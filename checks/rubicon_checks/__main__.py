@@ -1,4 +1,4 @@
-"""Records what clients send and get back, and checks it. See docs/internals/checking.md."""
+"""Records what clients send and get back, and checks it. See checks/README.md."""
 
 import argparse
 import json
