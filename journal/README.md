@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code as it was
-then. The [manual](../README.md#documentation) describes it as it is.
+then. The [manual](../docs/README.md) describes it as it is.
 
 An entry's title is its subject as a short noun phrase. Its file name is that title in lower case, with hyphens.
 A bug's entry starts with its id instead, such as `api-1`, and is not listed below.

@@ -30,7 +30,7 @@ The README says that no expert has reviewed the curve arithmetic.
 
 ## Weaker promises
 
-All 15 still hold, except as noted. The README states each in its limits or in [its table](../README.md#where-rubicon-promises-less-than-its-requirements).
+All 15 still hold, except as noted. The README states each in its limits or in [its table](../docs/known-issues.md#where-rubicon-promises-less-than-its-requirements).
 
 | # | Subject | Verdict |
 |---|---|---|

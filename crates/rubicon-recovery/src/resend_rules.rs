@@ -160,7 +160,7 @@ mod tests {
         assert!(count_false_refusals(6_000) <= 10);
     }
 
-    /// Expected failures for the README's known issues.
+    /// Expected failures for `docs/known-issues.md`.
     mod known_issues {
         /// branches-2: the start has too few bits to tell that many ids from new ones.
         #[test]

@@ -262,7 +262,7 @@ fn healthy_chain_downloads_no_known_start_from_a_collator() {
     });
 }
 
-/// Expected failures for the README's known issues.
+/// Expected failures for `docs/known-issues.md`.
 mod known_issues {
     use super::*;
 

@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! Expected failures for `docs/known-issues.md`.
 
 use rand::{SeedableRng, rngs::StdRng};
 use rubicon_types::{ShardId, encode};

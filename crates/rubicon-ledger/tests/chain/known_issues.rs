@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! Expected failures for `docs/known-issues.md`.
 
 /// engine-4: a header reserves 64 edges for the senders that their own bounces congest.
 #[test]

@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues.
+//! Expected failures for `docs/known-issues.md`.
 
 mod admission;
 mod byzantine;

@@ -409,7 +409,7 @@ fn apply_reports_missing_history_until_a_source_has_it() {
     }
 }
 
-/// Expected failures for the README's known issues.
+/// Expected failures for `docs/known-issues.md`.
 mod known_issues {
     use super::*;
 

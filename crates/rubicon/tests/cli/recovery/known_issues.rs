@@ -1,4 +1,4 @@
-//! Expected failures for the README's known issues. Each test drops its chain before the last
+//! Expected failures for `docs/known-issues.md`. Each test drops its chain before the last
 //! assertion, because a panic would keep the chain's directory.
 
 use std::time::Duration;
