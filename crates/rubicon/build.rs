@@ -1,4 +1,4 @@
-//! Compiles mimalloc without its 4 MiB pages (`journal/allocator.md`).
+//! Compiles mimalloc without its 4 MiB pages (`journal/decisions/runtime/allocator.md`).
 //!
 //! The setting is a macro, and `libmimalloc-sys` has no feature for it. This copy of its source is
 //! linked whole and first, so the linker takes nothing from that crate's archive.

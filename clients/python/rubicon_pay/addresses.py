@@ -55,7 +55,7 @@ def _get_valid_checksum() -> int:
 @functools.lru_cache(ADDRESS_CACHE_SIZE)
 def decode_address(address: str) -> bytes:
     """Return the public key in `address`. Raise ValueError for a typo."""
-    # The library's decoder costs several signatures (`journal/sdks.md`).
+    # The library's decoder costs several signatures (`journal/decisions/clients/sdks.md`).
     text = address.lower() if address.isupper() and address.isascii() else address
     digits = text.removeprefix(_PREFIX)
     if not _ADDRESS_PATTERN.fullmatch(text) or _compute_checksum(digits) != _get_valid_checksum():

@@ -2,7 +2,8 @@
  * Moves each call through the store and the stream.
  *
  * A key has one payment that can still run. It is durable before it is sent, and is replaced only in
- * a transaction that finds it still stored and knows it to be void. `journal/sdks.md` has the reasons.
+ * a transaction that finds it still stored and knows it to be void.
+ * `journal/decisions/clients/sdks.md` has the reasons.
  */
 
 import { randomBytes } from "node:crypto";

@@ -148,7 +148,7 @@ async fn check_batch<A: Application>(
             (checks, signature_count as u64 * SIGNATURE_WORK)
         };
         // This job is not metered: slow checks limit the externals by themselves, and a lower
-        // grant would limit the inbound messages too (`journal/hot-shard.md`).
+        // grant would limit the inbound messages too (`journal/measurements/hot-shard.md`).
         checks = (context.runtime).compute_work(priority, job, drop).await;
     }
     CheckedBatch {

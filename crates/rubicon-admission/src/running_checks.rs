@@ -1,7 +1,7 @@
 //! The order in which checked batches are accepted.
 //!
 //! That is the order of their start, which keeps each sender's order across connections. Only an
-//! express batch overtakes others, and it has none of their senders (`journal/express-checks.md`).
+//! express batch overtakes others, and it has none of their senders (`journal/decisions/admission/express-checks.md`).
 
 use std::collections::VecDeque;
 

@@ -2,7 +2,8 @@
 //!
 //! A connection's externals leave its queue in order, and back-pressure needs three ticks to refuse a
 //! flood. So once externals miss their flush, those to the flooded shard are refused, and the others
-//! catch up. A connection that sends nothing else keeps waiting (`journal/known-16-first-tick.md`).
+//! catch up. A connection that sends nothing else keeps waiting
+//! (`journal/bugs/0.7.0/admission-flood-delays-unrelated-payments.md`).
 
 use std::collections::BTreeMap;
 

@@ -98,7 +98,7 @@ impl<A: Application> SessionSender<A> {
     }
 
     /// Decodes a copy of `payments`. A queued view of the request would keep the transport's
-    /// buffers alive, which are several times larger (`journal/overload.md`).
+    /// buffers alive, which are several times larger (`journal/decisions/admission/overload.md`).
     fn decode_chunk(
         &self,
         payments: &[Bytes],

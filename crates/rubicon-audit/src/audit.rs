@@ -17,7 +17,7 @@ use crate::{
 #[derive(Clone, Debug)]
 pub struct AuditConfig {
     /// Verifies the signature of one in this many payments, or of none if 0. Signatures take most
-    /// of an audit's CPU time (`journal/audit.md`), so raise it if the audit cannot keep up.
+    /// of an audit's CPU time (`journal/decisions/testing/audit.md`), so raise it if the audit cannot keep up.
     pub signature_check_interval: u64,
     /// How long after its expiry, in chain time, an answered payment is remembered. A later
     /// answer counts in [`AuditReport::unverified_answers`].

@@ -1,5 +1,6 @@
 //! Builds a workload's blocks on one thread, and prints the bytes and time per payment of the encodings
-//! in use and of their rivals (`journal/compact-encodings.md`). Each timed step starts with cold caches.
+//! in use and of their rivals (`journal/decisions/protocol/compact-encodings.md`). Each timed step starts with cold
+//! caches.
 
 use std::{
     collections::{BTreeMap, HashMap, HashSet},

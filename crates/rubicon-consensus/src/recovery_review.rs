@@ -1,7 +1,8 @@
 //! Decides whether the chain has taken a recovery that a peer or the archive shows.
 //!
 //! A drill on a copy of the chain yields a start with valid approvals. So a process also compares the
-//! start with its own newest block, and asks the validators. `journal/recovery-drills.md` has the reasons.
+//! start with its own newest block, and asks the validators. `journal/decisions/recovery/recovery-drills.md` has
+//! the reasons.
 
 use std::{sync::Arc, time::Duration};
 

@@ -1,7 +1,7 @@
 //! Decides whether 32 bytes encode a point of the curve, without computing the point.
 //!
 //! A y coordinate has an x if `(y² - 1) / (d y² + 1)` is a square. A Jacobi symbol shows that several
-//! times faster than the square root does (`journal/opening-accounts.md`).
+//! times faster than the square root does (`journal/decisions/payments/opening-accounts.md`).
 
 use std::hint::select_unpredictable;
 

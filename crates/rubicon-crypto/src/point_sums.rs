@@ -1,6 +1,6 @@
 //! Encoded sums of many pairs of points, which derive the addresses of a test chain.
 //!
-//! The sums of one call share an inversion. See `journal/test-accounts-on-demand.md`.
+//! The sums of one call share an inversion. See `journal/decisions/testing/test-accounts-on-demand.md`.
 
 use crate::{
     decompression::visit_roots,

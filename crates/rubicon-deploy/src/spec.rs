@@ -10,7 +10,7 @@ use rubicon_types::{
 use crate::{ApplicationStates, KeySource, OpeningAccounts, files};
 
 /// Ed25519 lists cost less CPU than BLS aggregates, but above this committee size they add over
-/// 90 KB to a master block that moves 64 shards. See `journal/shard-certificates.md`.
+/// 90 KB to a master block that moves 64 shards. See `journal/decisions/consensus/shard-certificates.md`.
 const MAX_ED25519_COMMITTEE_SIZE: u16 = 32;
 
 const MAX_PROCESS_COUNT: usize = 10_000;
@@ -31,7 +31,7 @@ pub struct ChainSpec {
     pub validator_count: u16,
     /// Validators per shard. A smaller committee divides the re-execution among the validators. The default,
     /// `None`, is all of them, because a faulty third of one committee breaks the guarantees. Set it only
-    /// if no validator can carry the whole load (`journal/five-million.md`).
+    /// if no validator can carry the whole load (`journal/measurements/five-million.md`).
     pub committee_size: Option<u16>,
     /// The processes over which each validator spreads its shards. Some may get none.
     pub verifiers_per_validator: u16,

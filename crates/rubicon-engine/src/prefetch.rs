@@ -1,10 +1,10 @@
 //! Software prefetching. A block touches scattered accounts and tree nodes, whose cache misses
-//! would otherwise be taken one at a time (`journal/block-build.md`).
+//! would otherwise be taken one at a time (`journal/decisions/engine/block-build.md`).
 
 /// The items that a loop prefetches at once.
 pub(crate) const BATCH_LENGTH: usize = 16;
 /// The iterations between a prefetch and the use of its line, in a loop that does little else. A miss takes over
-/// 200 ns on a virtual machine, and such a loop about 5 ns per iteration (`journal/flat-engine.md`).
+/// 200 ns on a virtual machine, and such a loop about 5 ns per iteration (`journal/decisions/engine/flat-engine.md`).
 pub(crate) const PREFETCH_DISTANCE: usize = 48;
 const LINE_BYTES: usize = 64;
 

@@ -15,7 +15,7 @@ use crate::{
 /// The outcome of a payload that is not a [`Transfer`]. No block of this executor emits one.
 const MALFORMED_PAYLOAD: u8 = u8::MAX;
 
-/// The work of testing a new address and creating its account (`journal/opening-accounts.md`).
+/// The work of testing a new address and creating its account (`journal/decisions/payments/opening-accounts.md`).
 const OPENING_WORK: u64 = 11;
 
 /// A payment without `max_fee` allows this multiple of the lowest fee at which it can have been sent.

@@ -3,7 +3,7 @@
 //! Secret scalars and signing nonces are consecutive, so each public key or nonce commitment costs
 //! one point addition instead of a scalar multiplication. The signatures are ordinary Ed25519 and
 //! cost a verifier the same as any other, but two of them reveal the keys: never use this
-//! construction for real funds. See `journal/load-generator.md`.
+//! construction for real funds. See `journal/decisions/testing/load-generator.md`.
 
 use std::ops::Range;
 

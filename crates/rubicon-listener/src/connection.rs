@@ -130,7 +130,7 @@ impl ConnectionService {
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
-        // `journal/proxies.md` lists the libraries' other defaults, and why they stay.
+        // `journal/decisions/api/proxies.md` lists the libraries' other defaults, and why they stay.
         let is_proxy = self.connection.is_proxy;
         let executor = StreamExecutor::new(is_proxy);
         let mut builder = auto::Builder::new(executor.clone());

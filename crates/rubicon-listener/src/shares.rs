@@ -13,7 +13,7 @@ use indexmap::IndexMap;
 use crate::caller::{ClientId, Connection};
 
 /// The connections that are compared for one eviction, which holds the limit's lock. The larger
-/// sample is taken only if the smaller has no idle victim (`journal/port-limits.md`).
+/// sample is taken only if the smaller has no idle victim (`journal/decisions/api/port-limits.md`).
 const MIN_SAMPLE_COUNT: usize = 16;
 const MAX_SAMPLE_COUNT: usize = 256;
 /// Holdings are compared in steps of the capacity divided by this, so that small ones are equal.

@@ -1,7 +1,7 @@
 //! Runs the streams of one HTTP/2 connection.
 //!
 //! A small request runs in the connection's own task, so that the results of one tick share a write
-//! and no second task is woken (`journal/single-payments.md`). Any other gets a task.
+//! and no second task is woken (`journal/decisions/api/single-payments.md`). Any other gets a task.
 
 use std::{
     pin::Pin,

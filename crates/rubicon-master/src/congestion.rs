@@ -234,7 +234,7 @@ impl Congestion {
                 admit_count,
             };
             // No credit is reported as settled before every unlisted range has passed it, and new
-            // credits keep those ranges open (`journal/many-ranges.md`).
+            // credits keep those ranges open (`journal/decisions/engine/many-ranges.md`).
             let has_old_unlisted_range = progress.open_range_count as usize > Progress::MAX_LISTED
                 && state
                     .clock

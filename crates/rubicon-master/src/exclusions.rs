@@ -2,7 +2,7 @@
 //!
 //! Views are grouped into *windows*. At the start of one, each validator reports the validators that it
 //! finds absent or late, for the next window. A block with a quorum of those reports fixes the
-//! exclusions from that window on. No safety rule depends on them (`journal/leader-schedule.md`).
+//! exclusions from that window on. No safety rule depends on them (`journal/decisions/consensus/leader-schedule.md`).
 
 use std::{cmp::Reverse, sync::Arc};
 

@@ -15,7 +15,8 @@ use crate::{
 /// A master block must fit into a message of 8 MiB, with up to 2 MiB of failover votes and its other evidence.
 const MAX_HEADERS_AND_VOTES_BYTES: usize = 5 << 20;
 
-/// The blocks that a leader proposes without waiting for their tick votes (`journal/optimistic-proposal.md`).
+/// The blocks that a leader proposes without waiting for their tick votes
+/// (`journal/decisions/consensus/optimistic-proposal.md`).
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct OptimisticBlocks {
     /// When the leader stored each block, on the chain clock. Each committee must have every validator.

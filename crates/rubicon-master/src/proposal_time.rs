@@ -112,9 +112,10 @@ fn has_block_of_tick(state: &MasterState, time_ms: u64, tick_ms: u64) -> bool {
 }
 
 /// The time of a tick's first block while `awaited_count` shards stay out. A fixed deadline splits
-/// a loaded cluster's tick over three blocks (`journal/rated-load.md`), and on a fast cluster makes
-/// every shard wait for a slow one (`journal/isolation.md`). The wait grows with `round_trip_ms`, because a
-/// straggler's own master block comes a round of votes later (`journal/early-master-ref.md`).
+/// a loaded cluster's tick over three blocks (`journal/measurements/rated-load.md`), and on a fast cluster makes
+/// every shard wait for a slow one (`journal/decisions/admission/isolation.md`). The wait grows with
+/// `round_trip_ms`, because a straggler's own master block comes a round of votes later
+/// (`journal/decisions/consensus/early-master-ref.md`).
 fn compute_deadline_ms(
     tick_ms: u64,
     round_trip_ms: u64,

@@ -1,4 +1,4 @@
-//! The master blocks that `rubicon upgrade` builds. `journal/version-boundary.md` describes them.
+//! The master blocks that `rubicon upgrade` builds. `journal/decisions/epochs/version-boundary.md` describes them.
 
 use std::{collections::BTreeMap, sync::Arc};
 

@@ -1,4 +1,4 @@
-//! Measures the CPU costs behind `journal/network.md`: the loopback transport, two ciphers, and
+//! Measures the CPU costs behind `journal/decisions/network/network.md`: the loopback transport, two ciphers, and
 //! Reed-Solomon coding for 150 recipients. Both ends run on one thread, so elapsed time is their CPU.
 
 use std::hint::black_box;

@@ -111,13 +111,14 @@ pub struct NodeConfig {
     pub compute_thread_count: Option<NonZeroUsize>,
     /// Memory that the process touches in advance, so that a burst does not wait for new pages. It is 0 by
     /// default, because it delays the start and is never returned. Set it on a virtual machine under heavy
-    /// load, as `genesis` does for a large chain (`journal/allocator.md`).
+    /// load, as `genesis` does for a large chain (`journal/decisions/runtime/allocator.md`).
     #[serde(default)]
     pub min_resident_mib: u64,
     /// The size to which the log is pruned. See [`disk_budget_bytes`](Self::disk_budget_bytes).
     pub disk_budget_mib: Option<NonZeroU64>,
     /// How long an indexer keeps the history, which bounds its disk. By default it keeps all of it, because
-    /// it cannot answer for a deleted period. Set it if the index outgrows the disk (`journal/index-partitions.md`).
+    /// it cannot answer for a deleted period. Set it if the index outgrows the disk
+    /// (`journal/decisions/history/index-partitions.md`).
     pub retention_hours: Option<NonZeroU64>,
     /// The chain time that one partition of an indexer's database covers. By default a day.
     pub partition_duration_s: Option<NonZeroU64>,

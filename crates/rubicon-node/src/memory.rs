@@ -1,7 +1,7 @@
 //! Touches memory before a burst needs it.
 //!
 //! A host that backs a virtual machine's memory on first use can supply under 1 GiB/s, so a load
-//! step that grows the processes stalls them for seconds (`journal/allocator.md`). The allocator
+//! step that grows the processes stalls them for seconds (`journal/decisions/runtime/allocator.md`). The allocator
 //! keeps what is freed here.
 
 use std::{

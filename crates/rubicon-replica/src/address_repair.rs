@@ -83,7 +83,7 @@ async fn wait_until_resumed<A: Application>(
 }
 
 /// Some hosts reclaim idle pages although they have free memory. The next load would read them back
-/// one by one (`journal/a-billion-accounts.md`).
+/// one by one (`journal/measurements/a-billion-accounts.md`).
 async fn keep_addresses_cached(chain: &SharedChain<impl Application>) -> Infallible {
     let (shard, runtime) = (&chain.blocks, &chain.blocks.process.runtime);
     let (mut refilled_at_ms, mut delay) = (None, MIN_REFILL_DELAY);

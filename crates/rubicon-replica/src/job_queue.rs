@@ -2,7 +2,7 @@
 //!
 //! Finality waits for the jobs of the last tick, while the inputs of the next one keep arriving. So
 //! jobs start in the order of their ticks, and early signature checks take only threads that would be
-//! idle. Thread priorities alone left the next tick a third of the cores (`journal/job-order.md`).
+//! idle. Thread priorities alone left the next tick a third of the cores (`journal/decisions/signatures/job-order.md`).
 
 use std::collections::{BTreeMap, VecDeque};
 

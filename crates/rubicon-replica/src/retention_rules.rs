@@ -13,7 +13,7 @@ pub(crate) const LARGE_STATE_BYTES: u64 = 2 << 20;
 const MESSAGE_COST: u64 = 10;
 const SNAPSHOT_BYTES_PER_ACCOUNT: u64 = 25;
 /// The most that snapshots write for each byte of change files; the mean is 8. A byte of changes takes
-/// about six times as long to apply as one of a snapshot takes to load (`journal/saved-states.md`).
+/// about six times as long to apply as one of a snapshot takes to load (`journal/decisions/state/saved-states.md`).
 const SNAPSHOT_BYTES_PER_CHANGE_BYTE: u64 = 12;
 /// The first snapshot of an opening state of this size takes over a second.
 const MIN_EARLY_SNAPSHOT_BYTES: u64 = 64 << 20;

@@ -2,7 +2,8 @@
 //!
 //! Async threads submit jobs to threads of a lower priority, so they must never wait for one. The lock
 //! is therefore held over no system call. It is the standard library's, because `parking_lot` hands a
-//! lock to a thread that is not running, and yields the core while it waits (`journal/thread-priorities.md`).
+//! lock to a thread that is not running, and yields the core while it waits
+//! (`journal/decisions/runtime/thread-priorities.md`).
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};

@@ -22,7 +22,7 @@ use crate::{
 };
 
 /// Data is handed to the device in aligned steps of this size between syncs, so that a sync has
-/// little left to write (`journal/log-writes.md`).
+/// little left to write (`journal/decisions/storage/log-writes.md`).
 const WRITEBACK_STEP_BYTES: u64 = 128 << 10;
 /// Each wake-up, write and request to the device has a fixed cost. So after an append has woken the
 /// writer, only a sync does for this long.
@@ -192,7 +192,7 @@ impl SegmentWriter {
         let payload = borsh::to_vec(&index).with_context("encode the index of", &self.name)?;
         self.write_record(RecordKey::new_internal(INDEX_KIND, 0, chain_id), &payload)?;
         self.sync()?;
-        // The next segment reuses these pages. New ones can be slow to get (`journal/allocator.md`).
+        // The next segment reuses these pages. New ones can be slow to get (`journal/decisions/runtime/allocator.md`).
         self.file.evict_from_cache();
         Ok(())
     }

@@ -1,7 +1,7 @@
 //! The batch equation over `curve25519-dalek`, which shares no code with the kernel of `rubicon-crypto`.
 //!
 //! It is that of `ed25519-zebra`, with a cache of decompressed keys and weights of 64 bits
-//! (`journal/owner-check.md`).
+//! (`journal/decisions/signatures/owner-check.md`).
 
 use std::sync::{LazyLock, Mutex};
 

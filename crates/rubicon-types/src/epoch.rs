@@ -66,7 +66,7 @@ impl StartReason {
     }
 }
 
-/// The result of converting a chain to the current protocol version (`journal/version-boundary.md`).
+/// The result of converting a chain to the current protocol version (`journal/decisions/epochs/version-boundary.md`).
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Upgrade {

@@ -51,7 +51,7 @@ pub struct Limits {
     #[serde(with = "crate::exact_u64")]
     pub max_scanned_messages: u64,
     /// The number of slots in an execution group. The default gives one group per phase, which
-    /// is the fastest shape (`journal/planner.md`).
+    /// is the fastest shape (`journal/decisions/engine/planner.md`).
     pub max_group_slots: u32,
     /// The declared work of one slot. The rest of an account's messages go to later groups.
     #[serde(with = "crate::exact_u64")]

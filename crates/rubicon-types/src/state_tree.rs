@@ -11,7 +11,7 @@
 //! Accounts and addresses are in order of creation, and whatever is missing is zeros. An account leaf has
 //! the hashes only if one of its accounts has extensions. Each tree has one node per
 //! [`CHUNK_ACCOUNT_COUNT`] accounts at its [chunk level](Column::get_chunk_level), and its root is the
-//! first single node from there on. `journal/state-layout.md` compares this layout with others.
+//! first single node from there on. `journal/decisions/state/state-layout.md` compares this layout with others.
 
 use std::fmt;
 

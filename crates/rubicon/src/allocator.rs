@@ -1,4 +1,4 @@
-//! The allocator and its settings (`journal/allocator.md`).
+//! The allocator and its settings (`journal/decisions/runtime/allocator.md`).
 
 use libmimalloc_sys::{mi_option_set_default, mi_option_t};
 

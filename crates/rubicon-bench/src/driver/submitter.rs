@@ -182,7 +182,7 @@ impl Connections {
 }
 
 /// Passes each batch to `batches` with its send time. It is a task of its own, because one thread
-/// cannot both sign and send the load of a busy shard (`journal/load-generator.md`).
+/// cannot both sign and send the load of a busy shard (`journal/decisions/testing/load-generator.md`).
 async fn sign_batches(
     mut generator: ShardGenerator,
     context: Arc<LoadContext>,

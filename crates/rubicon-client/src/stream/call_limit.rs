@@ -1,7 +1,7 @@
 //! Keeps each `Submit` call within a proxy's limit on the size of a request body. No I/O.
 //!
 //! A proxy counts all messages of a call as one body, and resets the stream at its limit, which is
-//! 1 MiB in a default nginx. A larger backlog would be resent and reset forever (`journal/proxies.md`).
+//! 1 MiB in a default nginx. A larger backlog would be resent and reset forever (`journal/decisions/api/proxies.md`).
 
 use tonic::{Code, Status};
 

@@ -75,7 +75,7 @@ pub struct StreamOptions {
     pub max_unanswered_bytes: u32,
     /// The least time between a lane's requests, unless they are full. Even at zero, small requests
     /// are up to 50 ms apart early in a tick, which delays no result of a block. 20 ms saves more CPU
-    /// when batches are small; see `journal/gateway-forwarding.md`.
+    /// when batches are small; see `journal/decisions/api/gateway-forwarding.md`.
     pub min_request_interval: Duration,
     /// Whether a payment that is refused as `DESTINATION_CONGESTED`, `OVERLOADED` or `EXPIRING` is
     /// resent each tick until its result is final, while its sender's later payments wait.

@@ -1,7 +1,7 @@
 //! Spaces a lane's small requests while the owner's next block is far off.
 //!
 //! A request wakes both ends, which costs as much as dozens of payments. A payment that waits early
-//! in a tick still enters the same block (`journal/submission-path.md`).
+//! in a tick still enters the same block (`journal/decisions/api/submission-path.md`).
 
 use std::time::Duration;
 

@@ -1,7 +1,7 @@
 //! The commonware runtime traits that the engine needs, on top of [`Runtime`].
 //!
 //! The storage discards every write: the validator's journal replaces the engine's, which syncs
-//! after each step and panics on damage. See `journal/consensus-vote-durability.md`.
+//! after each step and panics on damage. See `journal/decisions/consensus/consensus-vote-durability.md`.
 
 use std::{
     convert::Infallible,

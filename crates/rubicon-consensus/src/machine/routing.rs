@@ -1,7 +1,8 @@
 //! Which validators receive the votes and headers of a view.
 //!
 //! Each site has a *collector*, which assembles the certificates for that site. That saves the
-//! wide-area hop back from the leader after each of the two rounds of votes (`journal/site-collectors.md`).
+//! wide-area hop back from the leader after each of the two rounds of votes
+//! (`journal/decisions/consensus/site-collectors.md`).
 
 use std::collections::BTreeSet;
 

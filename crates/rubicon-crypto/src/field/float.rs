@@ -1,7 +1,7 @@
 //! Products by fused multiply-adds of doubles (Emmart, Zheng and Weems, 2018).
 //!
 //! A product of two limbs takes five instructions, where 32-bit multipliers would take eight
-//! (`journal/float-multiplication.md`).
+//! (`journal/decisions/signatures/float-multiplication.md`).
 
 use super::Field;
 use crate::simd::MultiplyFloat;

@@ -1,7 +1,7 @@
 //! Pippenger's bucket method with signed digits.
 //!
 //! Each lane sums one bucket, beside buckets of the same length, so a bucket is stored only once
-//! (`journal/sorted-buckets.md`).
+//! (`journal/decisions/signatures/sorted-buckets.md`).
 
 mod schedule;
 mod windows;

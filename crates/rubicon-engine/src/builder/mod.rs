@@ -3,7 +3,7 @@
 //! A block runs its leading externals, then the queue, then its trailing externals. An external's
 //! logical time depends only on what precedes it, and its result only on its sender's earlier
 //! messages. So each piece is executed, stored and hashed when it is added, and where one piece ends
-//! never changes the block (`journal/building-in-pieces.md`).
+//! never changes the block (`journal/decisions/engine/building-in-pieces.md`).
 
 mod open_block;
 

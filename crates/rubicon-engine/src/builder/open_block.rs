@@ -17,7 +17,7 @@ use crate::{
 /// Slots run in parallel if their work beyond the per-message overhead reaches this value (2 ms).
 const MIN_PARALLEL_WORK: u64 = 20_000;
 /// Hashing and sorting run beside the state update from this many externals plus their emissions
-/// (`journal/block-build.md`).
+/// (`journal/decisions/engine/block-build.md`).
 const MIN_PARALLEL_ITEMS: usize = 24_000;
 
 pub(crate) struct OpenBlock<E: Executor> {

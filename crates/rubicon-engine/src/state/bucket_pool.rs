@@ -1,7 +1,8 @@
 //! The memory of the index's buckets.
 //!
 //! Every bucket grows at the same rate, which fragments a general allocator: its size classes empty one after
-//! another, but never entirely (`journal/state-layout.md`). Here each class stays dense, in pages of one size.
+//! another, but never entirely (`journal/decisions/state/state-layout.md`). Here each class stays dense, in pages
+//! of one size.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! A shard's state: the final block's, plus a stack of unfinalized blocks and an open one, with undo logs.
 //!
-//! `journal/state-layout.md` explains the [columns](rubicon_types::state_tree) and what each costs.
+//! `journal/decisions/state/state-layout.md` explains the [columns](rubicon_types::state_tree) and what each costs.
 
 mod address_book;
 mod address_store;

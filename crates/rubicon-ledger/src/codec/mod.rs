@@ -1,5 +1,5 @@
 //! Compact forms of batches and slices. Each expands to the exact bytes that headers commit to, so
-//! no hash, proof or rule depends on them (`journal/compact-encodings.md`).
+//! no hash, proof or rule depends on them (`journal/decisions/protocol/compact-encodings.md`).
 
 pub(crate) mod batch;
 mod fields;

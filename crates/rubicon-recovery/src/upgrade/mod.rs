@@ -1,5 +1,5 @@
 //! Converts a stopped chain of an earlier release. `docs/operations/upgrade.md` is the runbook, and
-//! `journal/version-boundary.md` the design.
+//! `journal/decisions/epochs/version-boundary.md` the design.
 //!
 //! A plan holds the old data that the [`Conversion`] reads. Each later step repeats the conversion,
 //! and requires the plan's epoch start as its result.

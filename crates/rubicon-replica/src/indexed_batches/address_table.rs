@@ -1,7 +1,7 @@
 //! Reads the addresses of all shards in one loop.
 //!
 //! A batch names about a dozen recipients in each shard. A call for each shard would take three locks
-//! and wait for its own cache misses (`journal/flat-engine.md`).
+//! and wait for its own cache misses (`journal/decisions/engine/flat-engine.md`).
 
 use std::sync::Arc;
 

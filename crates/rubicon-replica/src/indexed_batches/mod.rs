@@ -4,7 +4,7 @@
 //! the answers. The *indexed form* exists only on the network: its recipient restores the batch and checks
 //! the proposal's hash. If that fails, it fetches the batch like a lost one, and tells the owner to
 //! send it addresses for a while. A false or missing answer thus costs bytes or one fetch, and never
-//! changes a block (`journal/recipient-indexes.md`).
+//! changes a block (`journal/decisions/protocol/recipient-indexes.md`).
 
 mod address_table;
 mod directory;

@@ -1,7 +1,7 @@
 //! A verifier's signature checks.
 //!
 //! Batches of all shards share one queue per priority. A job verifies several as one, because
-//! the cost per signature falls with the size of a check (`journal/signature-jobs.md`).
+//! the cost per signature falls with the size of a check (`journal/decisions/signatures/signature-jobs.md`).
 
 mod job;
 mod schedule;

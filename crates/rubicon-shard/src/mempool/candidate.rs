@@ -101,7 +101,7 @@ pub struct Candidate<X> {
     /// Whether it has waited long enough for a gap, and no later one of its batch can fill it.
     pub is_gap_wait_over: bool,
     /// Whether it has left a short queue beside a backlog, in a small batch of such candidates. It then
-    /// overtakes other senders' running checks and ready externals (`journal/express-checks.md`).
+    /// overtakes other senders' running checks and ready externals (`journal/decisions/admission/express-checks.md`).
     pub is_express: bool,
 }
 

@@ -9,7 +9,7 @@
 //! 3. An owner takes the highest grant that its own process and a quorum allow ([`GrantTable`]).
 //! 4. Its [`Window`] turns that grant, and the rate of its own link ([`UplinkMeter`]), into the limits of a block, and names the [`BindingLimit`].
 //!
-//! `journal/one-window.md` records the alternatives.
+//! `journal/decisions/admission/one-window.md` records the alternatives.
 
 mod allocator;
 mod announcer;

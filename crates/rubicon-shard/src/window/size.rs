@@ -19,7 +19,7 @@ const INITIAL_FRACTION: f64 = 1.0 / 3.0;
 
 /// How long after a tick the owner of `shard` flushes. The intervals shrink, so that little work remains
 /// for after the tick. The shards' flushes are staggered, so that a verifier's work arrives evenly
-/// (`journal/job-order.md`).
+/// (`journal/decisions/signatures/job-order.md`).
 pub fn list_flush_offsets_ms(shard: ShardId) -> [u64; FLUSH_COUNT] {
     let get_earlier_slack_ms = |slack_ms: u64| slack_ms * 7 / 4 + 65;
     let range_ms = get_earlier_slack_ms(MIN_FLUSH_SLACK_MS) - MIN_FLUSH_SLACK_MS;

@@ -146,7 +146,7 @@ pub struct Topology {
     pub nodes: Vec<NodeEntry>,
     /// If not empty, every API port serves reads of accounts only with a token that one of these keys has signed.
     /// It is empty by default, because clients without tokens could then read no balance. Set it if
-    /// untrusted clients can reach an API port (`journal/read-tokens.md`).
+    /// untrusted clients can reach an API port (`journal/decisions/api/read-tokens.md`).
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub read_token_keys: Vec<crate::Address>,
     /// If set, it replaces the collators and verifiers in `nodes`.

@@ -1,4 +1,4 @@
-//! Which validators this one reports as absent or late (`journal/leader-schedule.md`).
+//! Which validators this one reports as absent or late (`journal/decisions/consensus/leader-schedule.md`).
 //!
 //! A peer's *delay* is the round trip of its last probe, plus the time after a tick at which it says
 //! that it votes. The first part shows its distance and its link, and the second its load. A peer that

@@ -22,7 +22,7 @@ use crate::{
 /// Votes are dropped beyond this, which happens only while the disk is stalled.
 const MAX_QUEUED_VOTES: usize = 256;
 /// The most that the direct copies of one message to all validators add up to: 30 ms at 100 MB/s.
-/// A larger message is faster through relays (`journal/tick-votes.md`).
+/// A larger message is faster through relays (`journal/decisions/consensus/tick-votes.md`).
 const MAX_DIRECT_BYTES: usize = 3 << 20;
 /// The same for a process with one core, which then relays the certificates of 150 validators.
 const MAX_SINGLE_CORE_DIRECT_BYTES: usize = 512 << 10;

@@ -1,4 +1,4 @@
-//! Decides when a validator abandons the current leader (`journal/anchored-timeouts.md`).
+//! Decides when a validator abandons the current leader (`journal/decisions/consensus/anchored-timeouts.md`).
 //!
 //! A proposal is *due* when an honest leader would make it: once this validator has voted for most
 //! blocks of a tick, and otherwise at the longest gap after its parent. The timeouts add margins to that

@@ -1,4 +1,5 @@
-//! Which blocks a leader proposes before their tick votes arrive (`journal/optimistic-proposal.md`).
+//! Which blocks a leader proposes before their tick votes arrive
+//! (`journal/decisions/consensus/optimistic-proposal.md`).
 //!
 //! A validator sends a *receipt* as soon as it has a block's inputs. Between sites, the receipts travel while the
 //! blocks execute. The leader proposes the blocks that it has stored itself, and that one quorum has all received,

@@ -13,7 +13,7 @@ use crate::{
 
 /// A larger check costs less per signature. So before a tick's last interval, a full batch waits for
 /// this many externals. The first call after [`LARGE_BATCH_WAIT_MS`], or the next step, ends the wait,
-/// because verifiers idle meanwhile (`journal/cpu-per-payment.md`).
+/// because verifiers idle meanwhile (`journal/measurements/cpu-per-payment.md`).
 const LARGE_BATCH_COUNT: u64 = 2048;
 const LARGE_BATCH_WAIT_MS: u64 = 50;
 /// An express batch has at most this many externals.

@@ -29,7 +29,7 @@ const EXPRESS_DIVISOR: u64 = 16;
 /// How long gaps wait at the start of a term, while all clients reconnect and replay.
 const RECONNECT_WAIT_MS: u64 = 250;
 /// Externals that arrive this early in a term count as replayed. Their successors wait for them,
-/// because a copy on a shorter queue would otherwise supersede them (`journal/admission.md`).
+/// because a copy on a shorter queue would otherwise supersede them (`journal/decisions/admission/admission.md`).
 const REPLAY_WINDOW_MS: u64 = 1_000;
 
 struct ReadyExternal<X> {

@@ -1,31 +1,0 @@
-# Clock synchronization
-
-## Problem
-
-After a power loss, a quorum can boot with equally slow clocks, start chain time there, and execute a payment after its expiry.
-[That entry](suspected-3-half-of-the-clocks.md) shows that only an outside statement of the time can help, and left the kernel's status untried.
-The difficulty is that `STA_UNSYNC` means both "the daemon has no answer yet" and "there is no daemon", as on many laptops and virtual machines.
-
-## Options
-
-| Option | Verdict |
-|---|---|
-| Always wait for the status | Rejected: a host without a daemon would need an operator after each reboot |
-| Wait a bounded time, then start | Rejected: each reboot without a daemon pays the whole wait, and a time server that boots more slowly than the bound, as after the same power loss, still lets the payment run |
-| Look for a daemon's process or socket | Rejected: a container sees neither |
-| An option | Rejected: the default would be wrong for one kind of host |
-| Record that the clock was synchronized once, and from then on wait for it after a reboot | Chosen |
-
-## Rules
-
-- The clock record, now format version 3, has `has_time_daemon`. A run that never sees a synchronized clock passes the flag on, so a second power loss is covered.
-- Waiting only withholds the validator's proposal. With more than `f` running validators it joins at once, so one host's reboot costs nothing.
-- Only a chain clock of the same boot, or that of the validator's own verifier, replaces the status. A rebooted validator otherwise accepts its wall clock if one running
-  validator agrees, and that one may be Byzantine.
-- `confirm-clock` clears the flag, so a removed daemon costs one confirmation. `rubicon devnet` confirms every start.
-
-## Cost and remainder
-
-A chain whose quorum reboots while its time servers are down now waits for them, or for an operator. That is the choice of a right answer over time.
-Hosts without a daemon keep the fault, and `expired_payment_stays_void_after_a_reboot_with_slow_clocks` stays an expected failure for them. So does a
-record of an earlier release, until the first run of this one. The simulation injects the status; no test has run against a real daemon.
