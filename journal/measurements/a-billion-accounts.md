@@ -1,5 +1,7 @@
 # A billion accounts
 
+**Subject:** The run on separate machines, the pacing of snapshots, cold addresses and the upgrade's memory
+
 **Question.** Does `workloads/billion.toml` hold on separate machines: 1,024 million accounts, 1.2 million payments per second, a wiped validator and a restart of everything?
 One machine has room for a sixteenth of it. [Test accounts on demand](../decisions/testing/test-accounts-on-demand.md) made the set-up possible.
 

@@ -1,5 +1,7 @@
 # The clients' backlog after a restart
 
+**Subject:** Why it was refused as congested, and how windows start after an outage
+
 ## Problem
 
 After every server lost power at 150,000/s, 89,800 payments of the clients' backlog were refused as `destination_congested`.

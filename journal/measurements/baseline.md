@@ -1,5 +1,7 @@
 # Baseline
 
+**Subject:** The first working commit, against a later one
+
 The baseline is b7aedc4, the first commit that passed `smoke.toml` with a clean audit. The comparison is
 17a0018 (the Zen 5 binary lacked its latest changes to slice retention). Runs alternated, and every audit was clean. The baseline's generator sends every 4 ms and the
 later one every 10 ms; at 4 ms the later commit took 66.9 µs on Zen 5, with a p99 of 1,300 ms.

@@ -1,5 +1,7 @@
 # Cluster rehearsal
 
+**Subject:** The first run on ten machines
+
 ## Set-up
 
 Four 4-core validators (3 signers per block), 64 collators on four 8-core machines, two 4-core

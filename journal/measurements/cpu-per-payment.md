@@ -1,5 +1,7 @@
 # CPU per payment
 
+**Subject:** Profiles of validators and collators, and what each change gained
+
 ## Problem
 
 A four-core validator that re-executes everything saturated at about 650,000 payments/s, at 4.9 µs each. Collators took about

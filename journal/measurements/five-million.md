@@ -1,5 +1,7 @@
 # Five million
 
+**Subject:** Up to half of `scale_5m.toml`, and why one-core leaders fall behind on 1,000 machines
+
 The targets were 5 million payments/s in committees of 23 on 1,100 server cores, and 2.5 million on about 1,000 small machines.
 Both were missed. The first held the equivalent of 4 million at half of its size, and was not run in full. The second was run twice, and settled 1.57 million
 with refusals. All runs are single, on Zen 5, and their audits verified one signature in 16.

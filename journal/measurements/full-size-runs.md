@@ -1,5 +1,7 @@
 # Full-size runs
 
+**Subject:** 150 validators in one site and in five, and one-core machines
+
 ## Questions
 
 Twenty validators cannot answer these:

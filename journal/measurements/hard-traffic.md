@@ -1,5 +1,7 @@
 # Hard traffic on real processes
 
+**Subject:** Goodput under floods, new accounts, forgeries and cards
+
 The limits on floods, new accounts and single senders had been tuned only in the simulation. `scripts/measure_saturation.py` now runs each shape on 8 shards and 4 validators that share four cores.
 
 ## The first measurement

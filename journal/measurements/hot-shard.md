@@ -1,5 +1,7 @@
 # The hottest shard, and a slow collator
 
+**Subject:** Why credits fell behind at 5 million payments/s, and what limits a three-core collator
+
 ## Problem
 
 At a [quarter of `scale_5m.toml`](five-million.md), the rate of 5 million payments/s had a p99 of 1,575 ms, and blocks named `owner_checks`. The

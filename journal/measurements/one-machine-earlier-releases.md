@@ -1,5 +1,7 @@
 # One machine, earlier releases
 
+**Subject:** The figures of releases 0.1.0 to 0.4.0
+
 These were the manual's figures up to version 0.3.0, and in the last two sections 0.4.0. The soak, the roofline and the other operations have not been measured since.
 
 All servers, the generator and the audit share 32 cores and one disk. Unless stated, there are 4

@@ -1,5 +1,7 @@
 # Rated load
 
+**Subject:** 150,000 payments/s on 150 validators
+
 150 four-core validators, 64 one-core collators and four generators, all VMs on AMD EPYC (Zen 5). Their
 traffic passes through tunnels that take about half a core per validator. Each row is one run of `rated.toml`
 (180 s at 150,000 payments/s, 101 signers per block), and every audit was clean. The runs are sequential, not

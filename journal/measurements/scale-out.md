@@ -1,5 +1,7 @@
 # Scale-out
 
+**Subject:** 2 million payments/s with committees
+
 ## Roofline
 
 Per shard, 2 million payments/s are 31,250 payments and as many credits each second. The top Zipf receiver adds

@@ -1,5 +1,7 @@
 # Triple load
 
+**Subject:** 450,000 payments/s on 150 validators
+
 150 four-core validators, 64 one-core collators and four generators, all VMs on AMD EPYC with AVX-512. The tunnels that carry their traffic take about
 0.65 core per validator at this load. The runs are sequential and single, not alternated, because a minute costs 12 core-hours.
 The collators' clocks were about 55 ms behind the others', which adds to every time from the tick, and not to the latency.

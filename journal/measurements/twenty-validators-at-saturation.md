@@ -1,5 +1,7 @@
 # Twenty validators at saturation
 
+**Subject:** Profiles and rates on real links
+
 ## Questions
 
 One machine has neither real links nor a validator with four cores of its own, so it cannot answer these:

@@ -1,5 +1,7 @@
 # Twenty validators on five sites
 
+**Subject:** Links against cores, and the loss of a region with site collectors
+
 ## Questions
 
 One machine cannot answer these, because they depend on real links and on validators with their own cores:

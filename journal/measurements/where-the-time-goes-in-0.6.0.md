@@ -1,5 +1,7 @@
 # Where the time goes in 0.6.0
 
+**Subject:** 150 validators in one site and in five regions, against the hardware's limits
+
 Two runs of 2aac5fe7, each once, on the same 222 virtual machines (AMD Zen 5; MTU 60,000; traffic passes through tunnels on their own cores):
 150 four-core validators that each re-execute everything, 64 two-core collators and 8 generators. There were 5 million accounts, with the traffic of
 `workloads/rated_triple.toml`, default settings, and no archiver or indexer. Both audits were clean (174 and 107 million messages; one signature in 16).

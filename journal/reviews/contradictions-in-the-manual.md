@@ -1,5 +1,7 @@
 # check-7: the documents contradicted each other, and promised less than the requirements
 
+**Subject:** The pages against each other, and against the requirements
+
 **Found by** an independent model that listed the promises of release 0.5.0.
 
 **Cause.** A change updated the page of its own subject, and missed the others.

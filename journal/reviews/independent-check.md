@@ -1,5 +1,7 @@
 # Independent check
 
+**Subject:** A checker written from the documents alone
+
 **Problem.** The audit and the simulator were written beside the product and use its types, so they can share its mistakes.
 `checks/` was written from the documents by someone who had written none of the product. One rule came from the source, because
 no document had it: an address's shard. [checks/README.md](../../checks/README.md) maps each rule to a violation.

@@ -1,5 +1,7 @@
 # Library review
 
+**Subject:** The code against its libraries' documentation
+
 Each use was read against the documentation and source of the version in `Cargo.lock`. This is a reading, not an audit:
 only the rows that name a test were also run. [client-trust.md](../decisions/clients/client-trust.md) has the faults found in the SDK.
 

@@ -1,5 +1,7 @@
 # Proof review
 
+**Subject:** A second reading of proofs, payouts, codecs and retention
+
 **Questions.** Can a lying collator, indexer or gateway make a client believe something false, pay twice or crash? Can money be
 created, stranded, or taken by a replaced key? Can two replicas decode one block differently? Can history be lost?
 

@@ -1,5 +1,7 @@
 # check-2, check-3, check-4, check-6: checks that were relaxed or missing
 
+**Subject:** Each relaxed test, undone and run again
+
 **Found by** an independent model that read the project's history. Each relaxation was undone and run, with about 550 random seeds in all.
 
 | Relaxation | Result of the strict form | Now |

@@ -1,5 +1,7 @@
 # The independent check of protocol version 3
 
+**Subject:** The independent check of protocol version 3 and of changes of members
+
 **Problem.** This release adds witnesses, protocol version 3, P10 and live changes of members. The [independent check](independent-check.md)
 had no rule for P10, never changed the fee, and knew only epochs that begin with a stop. A model that wrote none of the product extended
 it from the documents and the binary. It read the source only to diagnose findings, to map cases to tests, and to extend the fuzz targets.

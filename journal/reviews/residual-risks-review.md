@@ -1,5 +1,7 @@
 # Residual risks review
 
+**Subject:** Why each residual risk stays
+
 A model compared each row of [Residual risks](../../docs/concepts/residual-risks.md) with the code, and asked whether a fix exists. Most arguments give two runs that look the same to whoever must decide,
 although the right answers differ. *Not tried* marks a part that has neither such an argument nor a failed attempt.
 

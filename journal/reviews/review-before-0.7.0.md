@@ -1,5 +1,7 @@
 # Review of the mechanisms that are new in 0.7.0
 
+**Subject:** Each new mechanism and change, read against its promise
+
 A model that wrote none of this code read it, one promise at a time. It ran only the tests that it names.
 
 ## Findings

@@ -1,5 +1,7 @@
 # Review of the assertions that version 5's groundwork changed
 
+**Subject:** Which tests of the groundwork became weaker
+
 A model that wrote none of these 18 commits read each hunk that removes an assertion. For long hunks it compared only the assertions and the names of the tests.
 
 | Verdict | Commits |

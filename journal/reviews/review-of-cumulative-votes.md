@@ -1,5 +1,7 @@
 # Review of the cumulative tick votes
 
+**Subject:** The second reading of their safety argument
+
 A model that did not write the change read it against the safety argument. It ran no test of its own.
 
 ## The argument, and where the code keeps it

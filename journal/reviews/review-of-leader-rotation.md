@@ -1,5 +1,7 @@
 # Review of the leader rotation
 
+**Subject:** The safety argument, checked against the code
+
 A second model read the commits "Change the master leader in every view" and "Leave absent and late validators out of the leader schedule", and checked the safety argument against
 the code. It read the code only, and did not run the model check. A later reading of "Validate the shard machine's timeouts with those of consensus" compared only the values, which are unchanged.
 

@@ -1,5 +1,7 @@
 # Review of saved states, catch-up and private reads
 
+**Subject:** Two leaks of private reads, and two storage faults
+
 A model read these changes against the code at `b9f0398b`. It built and ran nothing, so no finding has been reproduced.
 It found no sequence that loses confirmed data, gives a wrong balance or result, stalls a shard for good, or uses unbounded memory.
 

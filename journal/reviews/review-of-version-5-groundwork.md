@@ -1,5 +1,7 @@
 # Review of version 5 groundwork
 
+**Subject:** A second reading of the signature kernel, the upgrade, archive copies and drills
+
 **Questions.** In the commits from release 0.6.0 to cea29c6b: can a forged payment pass, or a verdict differ between machines? Can the upgrade lose or change a final block, a message
 or history? Can untrusted input cause a panic or an unbounded cost? Is each changed fault test as strict as before?
 

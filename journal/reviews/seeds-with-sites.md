@@ -1,5 +1,7 @@
 # Random seeds after the changes for sites
 
+**Subject:** 1,323 new seeds after the changes for version 5, and one wrong check
+
 **Problem.** Consensus, the shard machine and the network changed for version 5, and two seeds in five now draw sites. `cargo test` runs too few seeds to check that.
 Four known issues had also lost their failing seeds: `seeds-1`, `seeds-2`, `checks-3` and the floods of `known-22`.
 

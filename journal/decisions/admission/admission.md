@@ -1,5 +1,7 @@
 # Admission
 
+**Subject:** One answer per submission, and the same one for a resend
+
 ## Problem
 
 A collator has to give every submission one answer, give a resend the original result, and never

@@ -1,5 +1,7 @@
 # Execution capacity
 
+**Subject:** Sharing a process's cores among its shards
+
 [One window](one-window.md) has since replaced these controllers.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Express checks for bystanders
 
+**Subject:** How a short queue passes a backlog
+
 ## Problem
 
 With 8 shards and 4 validators on four saturated cores, payments on another connection had a p99 of 2.0 to 2.3 s ([hard traffic](../../measurements/hard-traffic.md)). Blocks were final after 200 ms, which explains 1.4 s.

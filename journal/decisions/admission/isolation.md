@@ -1,5 +1,7 @@
 # Isolation
 
+**Subject:** Keeping a hot shard's cost away from other payments
+
 ## Problem
 
 Beside a costly hot account or an overloaded shard, other payments' p99 rose by 11 to 27%, against a bar

@@ -1,5 +1,7 @@
 # One window
 
+**Subject:** One limit on a block's work, and one mempool
+
 ## Problem
 
 Four controllers limited a block: a budget driven by certificate latency, a retry at a quarter of the size, a pause for signature

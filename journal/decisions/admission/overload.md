@@ -1,5 +1,7 @@
 # Overload
 
+**Subject:** The first controllers
+
 [One window](one-window.md) has since replaced these controllers.
 
 ## Problem

@@ -1,5 +1,7 @@
 # API limits
 
+**Subject:** What one request can cost
+
 ## Problem
 
 The port's byte budget counted encoded requests and unsent response chunks. A review of 0.4.0 passed it in four ways, without any key:

@@ -1,5 +1,7 @@
 # Gateway forwarding
 
+**Subject:** How the gateway forwards payments and reads
+
 Targets: one gateway core forwards 50,000 payments/s, and a read takes under 2 ms at p99 during `standard.toml`.
 The first is met. The second is not.
 

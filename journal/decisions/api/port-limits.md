@@ -1,5 +1,7 @@
 # Port limits
 
+**Subject:** Memory and connections of the API ports
+
 ## Problem
 
 In 0.3.0 every limit was a count, and whoever came first kept it. One connection with unfinished 4 MiB messages took a

@@ -1,5 +1,7 @@
 # Proxies
 
+**Subject:** Body limits, shared addresses and library defaults behind a load balancer
+
 ## Problem
 
 Two scripts put a gateway behind nginx 1.22 with default settings.

@@ -1,5 +1,7 @@
 # Read tokens
 
+**Subject:** Private statements, and the leaks through forged payments
+
 **Problem.** Without credentials, a study read a merchant's 397,090 entries, with counterparties and references.
 
 | Question | Choice | Rejected, and why |

@@ -1,5 +1,7 @@
 # Single payments
 
+**Subject:** What independent wallets cost a gateway
+
 ## Problem
 
 A single payment cost a gateway 172 to 265 µs, against 10 on a stream. A default gateway refused payments from 8,000/s with idle cores, and a

@@ -1,5 +1,7 @@
 # Submission path
 
+**Subject:** The cost of submissions and reads
+
 ## Problem
 
 A collator spent about 14 µs per payment on gRPC, admission and answers, and every balance read asked a validator for the master height.

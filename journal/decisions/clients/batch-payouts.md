@@ -1,5 +1,7 @@
 # Batch payouts
 
+**Subject:** Paying a file without paying anyone twice
+
 A payout can be killed at any moment and rerun days later, when the collators have forgotten its ids.
 
 | Option | Verdict |

@@ -1,5 +1,7 @@
 # Client trust
 
+**Subject:** What a client believed from a collator
+
 This describes releases up to 0.3.0. [Proved results](proved-results.md) replaced everything here but the routing.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Ordered resends
 
+**Subject:** Keeping a sender's order across a failover
+
 ## Problem
 
 An owner accepted two payments of one sender with `allow_gaps`, and died. The new owner refused the first as congested and

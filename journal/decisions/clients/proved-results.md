@@ -1,5 +1,7 @@
 # Proved results
 
+**Subject:** Evidence for every final answer
+
 ## Problem
 
 In 0.3.0 an indexer confirmed a collator's unpaid results, and everything else was believed. A review found three ways

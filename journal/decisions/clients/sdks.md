@@ -1,5 +1,7 @@
 # SDKs that store each payment and stream it
 
+**Subject:** Storing each payment before it is streamed, in Python and TypeScript
+
 **Problem.** The Python client paid 110 to 370 per second, because each payment made up to four HTTP requests on new connections. A plain gRPC stream
 from Python did 13,000. Killing it and retrying an order paid twice. There was no TypeScript SDK.
 

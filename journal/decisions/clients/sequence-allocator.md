@@ -1,5 +1,7 @@
 # Sequence allocator
 
+**Subject:** Concurrent payments of one account
+
 ## Problem
 
 Every call read the same `next_sequence`. Of 20 concurrent payments, Python lost 19 as `superseded`, and Rust took 18 s.

@@ -1,5 +1,7 @@
 # Stale reads
 
+**Subject:** Old states, first use, and complete statements
+
 ## Problem
 
 A review of 0.4.0 showed three true-looking wrong answers. With one collator replaying old proofs, 24 of 50 new clients returned a

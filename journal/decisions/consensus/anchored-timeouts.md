@@ -1,5 +1,7 @@
 # Anchored timeouts
 
+**Subject:** When a proposal is due, and the length of a term
+
 ## Problem
 
 A validator waited 1,000 ms after a finalization for the next proposal, and 800 ms for its finalization, each plus eight round trips. Across regions that was up to 2.8 s for a silent leader.

@@ -1,5 +1,7 @@
 # Chain clock
 
+**Subject:** Chain time that ignores steps of the wall clock
+
 ## Problem
 
 In 0.3.0 every process read the wall clock. Three validators a day ahead for 8 s finalized a block a day ahead, and the chain

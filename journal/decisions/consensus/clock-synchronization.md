@@ -1,5 +1,7 @@
 # Clock synchronization
 
+**Subject:** Not starting chain time from a clock that the host knows to be unsynchronized
+
 ## Problem
 
 After a power loss, a quorum can boot with equally slow clocks, start chain time there, and execute a payment after its expiry.

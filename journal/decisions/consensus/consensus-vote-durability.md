@@ -1,5 +1,7 @@
 # Consensus vote durability
 
+**Subject:** Which votes are synced, and where
+
 ## Problem
 
 Tick to final has 200 ms at p99, on a disk that every shard replica also syncs. Reading the Simplex

@@ -1,5 +1,7 @@
 # Consensus vote routing
 
+**Subject:** Votes to the leader, and leader timeouts
+
 ## Problem
 
 The library broadcasts every vote and certificate. With 150 validators on 150 machines, the design

@@ -1,5 +1,7 @@
 # Cumulative votes
 
+**Subject:** Tick votes in place of standalone certificates and the inclusion duty
+
 ## Problem
 
 A block that was not final 400 ms after its tick got a certificate of its own. With 150 validators and 64 shards, that was 9,600 signed acknowledgements per tick, and then

@@ -1,5 +1,7 @@
 # Who leads, and for how long
 
+**Subject:** One view per leader, and which validators do not lead
+
 ## Problem
 
 A leader kept its term for 32 views. It could omit a shard for that long, which needed the inclusion duty, and a distant one delayed every tick of its term.

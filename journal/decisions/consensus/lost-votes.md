@@ -1,5 +1,7 @@
 # Lost votes
 
+**Subject:** No conflicting vote after a lost disk
+
 ## Problem
 
 A validator that returns with an empty or rolled-back disk has forgotten votes, and a rolled-back

@@ -1,5 +1,7 @@
 # Master state machine
 
+**Subject:** The vote and follower paths without I/O
+
 ## Problem
 
 The vote and follower paths of `rubicon-consensus` were tasks around a shared `Chain` and a shared `Validator`. Any of them could move the

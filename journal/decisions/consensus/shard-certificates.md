@@ -1,5 +1,7 @@
 # Shard certificates
 
+**Subject:** Ed25519 lists or BLS aggregates
+
 These certificates now serve only blocks that are late to become final. [Tick votes](tick-votes.md) certify the others.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Site collectors
 
+**Subject:** Assembling certificates in every site
+
 ## Problem
 
 Across five regions, a block took seven wide-area hops from its owner to finality, five of them to or from one leader. In the simulation, with the round trips of

@@ -1,5 +1,7 @@
 # Tick votes
 
+**Subject:** The path from a stored block to finality
+
 ## Problem
 
 With 150 four-core validators, a block had its certificate about 100 ms after the tick, but was final after 267 ms on a LAN,

@@ -1,5 +1,7 @@
 # Application size bounds
 
+**Subject:** Deriving block size bounds from the application
+
 ## Problem
 
 The check of block limits assumed the sizes of payments. By calculation, default limits allowed the escrow example a commit record of 90 MB,

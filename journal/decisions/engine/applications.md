@@ -1,5 +1,7 @@
 # Applications
 
+**Subject:** Running an executor other than payments
+
 ## Problem
 
 `Executor` stopped at the engine. Payment types appeared in the replica, admission, the archive and the genesis tools,

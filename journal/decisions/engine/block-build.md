@@ -1,5 +1,7 @@
 # Block build
 
+**Subject:** The cost of one build, against its roofline
+
 The roofline is about 1 µs per payment, debit and credit together, on one thread. Every replica pays it
 between the tick and its vote, so it is on the p99.
 

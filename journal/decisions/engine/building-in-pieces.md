@@ -1,5 +1,7 @@
 # Building in pieces
 
+**Subject:** An order of messages that lets a block be built in pieces
+
 ## Problem
 
 A validator built all 64 blocks in one burst after the tick, so latency failed at 60% CPU. Most inputs had arrived

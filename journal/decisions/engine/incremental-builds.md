@@ -1,5 +1,7 @@
 # Incremental builds
 
+**Subject:** Executing a block as its inputs arrive
+
 ## Problem
 
 A validator built all 64 blocks in a burst after the tick. Latency failed at 60% CPU, and `peak.toml` had a tick to

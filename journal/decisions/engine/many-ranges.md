@@ -1,5 +1,7 @@
 # Many ranges
 
+**Subject:** More hot accounts than `max_open_ranges`
+
 `warm_accounts.toml` opened no range, and I expected the default limit of 4,096 to be out of reach.
 
 ## Reaching the limit

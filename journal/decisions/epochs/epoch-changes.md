@@ -1,5 +1,7 @@
 # Epoch changes
 
+**Subject:** Epoch ids, and entering an epoch of a stopped chain
+
 **Problem.** The chain id hashed the whole configuration, and every signature bound the chain id. Migration, recovery and later
 reconfiguration each need a new configuration on the same chain, and old signatures must still verify.
 

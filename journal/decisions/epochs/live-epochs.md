@@ -1,5 +1,7 @@
 # Live epochs
 
+**Subject:** How consensus ends an epoch without a stop
+
 ## Problem
 
 Only stopped validators could end an epoch, and every process then executed itself again, reloaded its snapshots and lost its mempool.

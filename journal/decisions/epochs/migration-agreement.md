@@ -1,5 +1,7 @@
 # Migration agreement
 
+**Subject:** Agreeing on where epoch 1 starts
+
 ## Problem
 
 A killed 0.3.0 chain has unequal tips. A validator syncs a notarization before its finalize vote, but not the final block

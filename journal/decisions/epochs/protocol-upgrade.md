@@ -1,5 +1,7 @@
 # Protocol upgrade
 
+**Subject:** Activating version 3, and refusing a downgrade
+
 A chain in version 2 needs an approved epoch start to reach version 3, and that start must drop no final block.
 
 | Option | Outcome |

@@ -1,5 +1,7 @@
 # Reconciliation exports
 
+**Subject:** Exports for analysis, from the archive
+
 ## Parquet from the archive
 
 The indexer's tracer read its inputs from `History`, which needs the peer network and retries without limit. An export must work

@@ -1,5 +1,7 @@
 # Statement cursors
 
+**Subject:** Cursors across recoveries
+
 ## Problem
 
 A cursor was a height and an ordinal, and a recovery reuses heights. In a review's drill a follower kept 12 undone credits and never received

@@ -1,5 +1,7 @@
 # Channel table
 
+**Subject:** Limits for every peer message
+
 ## Problem
 
 A review of 0.4.0 stopped finality with 10 MB/s of invalid consensus certificates from one validator, and stalled a BLS

@@ -1,5 +1,7 @@
 # Multicast
 
+**Subject:** A relay tree or an erasure code
+
 ## Problem
 
 A collator sends each batch (10 KB to 1 MB, about five per tick) and each proposal to 150 verifiers,

@@ -1,5 +1,7 @@
 # Network
 
+**Subject:** The peer transport
+
 ## Problem
 
 A cluster has up to 1,000 processes, some on one-core machines where a packet costs 0.1 ms and a

@@ -1,5 +1,7 @@
 # Relays and sites
 
+**Subject:** Groups within sites, even relay load, and fetching from nearby peers
+
 ## Problem
 
 The [relay tree](multicast.md) grouped recipients by id, so in five regions nearly every copy crossed between two of them. On 150 real machines the busiest

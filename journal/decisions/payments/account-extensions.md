@@ -1,5 +1,7 @@
 # Account extensions and named counters
 
+**Subject:** A plain part, tagged extensions and named counters
+
 ## Problem
 
 An account was one struct with a flag per optional field, and all eight flags were used. The state stored that struct, and each application

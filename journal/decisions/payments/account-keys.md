@@ -1,5 +1,7 @@
 # Account keys
 
+**Subject:** Replacing an account's keys; m of n
+
 A leaked key could not be replaced, because the address was the key. Signatures must still be verified without state.
 So a payment carries its signers, and execution authorizes them. [Issuance](issuance.md) has the cost.
 

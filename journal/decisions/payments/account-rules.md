@@ -1,5 +1,7 @@
 # Account rules
 
+**Subject:** Rules against stranded money and free state
+
 ## Sequence jumps
 
 A payment with `allow_gaps` and sequence 2^64 - 2 settled, and its account could never pay again.

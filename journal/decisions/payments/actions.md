@@ -1,5 +1,7 @@
 # Actions and postings
 
+**Subject:** One module per action, and one derivation of amounts
+
 ## Problem
 
 A design review counted about 30 files for one new action, and found that the compiler missed several. Once validation admitted a new tag,

@@ -1,5 +1,7 @@
 # Key sequence
 
+**Subject:** A separate counter for key changes
+
 ## Problem
 
 While a leaked key sent 20 payments per second, `set-keys` lost every race for the next sequence number, for 60 s.

@@ -1,5 +1,7 @@
 # Block commitments
 
+**Subject:** What a header commits to
+
 ## Problem
 
 In 0.3.0 a client could prove only that an id had an outcome code. It could not prove `superseded`, `expired`, a fee, a

@@ -1,5 +1,7 @@
 # Compact encodings
 
+**Subject:** Shorter batches and slices
+
 ## Problem
 
 On the test machines a received byte costs a validator about 21 ns, and on one machine the disk is the first limit. Per payment

@@ -1,5 +1,7 @@
 # Fork detection
 
+**Subject:** Showing that a new tip descends from the known one
+
 ## Problem
 
 With three of four validators restored from a 20 s old copy, the intact validator joined their fork. A process more than 8 blocks

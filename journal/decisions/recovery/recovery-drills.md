@@ -1,5 +1,7 @@
 # A recovery drill cannot undo the live chain
 
+**Subject:** Why a drill's epoch start cannot undo the live chain
+
 ## Problem
 
 A drill runs `recover resume` on a copy of the chain, so a quorum's keys sign a real epoch start. In 0.6.0 every process took any such start

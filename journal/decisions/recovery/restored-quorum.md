@@ -1,5 +1,7 @@
 # Restored quorum
 
+**Subject:** Validators that return from backups
+
 ## Problem
 
 The survey of 0.3.0 counted any responder. Three restored or wiped validators of four confirmed each other and forked the chain.

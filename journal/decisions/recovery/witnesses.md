@@ -1,5 +1,7 @@
 # Witnesses
 
+**Subject:** Recognizing a stale quorum from chain evidence
+
 ## Problem
 
 Version 0.4.0 recognized restored validators only by inodes and timestamps. Operator drills showed both kinds of error.

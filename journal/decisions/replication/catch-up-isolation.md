@@ -1,5 +1,7 @@
 # Catch-up isolation
 
+**Subject:** Keeping a returning validator's cost away from live blocks
+
 ## Problem
 
 In version 0.4.0, three of ten validators returning in `workloads/catch_up.toml` made the chain refuse 31% of its payments, with a worst

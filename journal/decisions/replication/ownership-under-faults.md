@@ -1,5 +1,7 @@
 # Ownership under faults
 
+**Subject:** Faulty standbys and leaders, and slow verifiers
+
 ## A standby that keeps the shard
 
 No statement acted on a late shard, and "late" came from the owner's own `chain_time_ms`. A standby that backdated

@@ -1,5 +1,7 @@
 # Replica design
 
+**Subject:** How a shard's replicas exchange and keep data
+
 The starting design left four things open, or had answers that would have needed a second mechanism each. These were
 decided by reasoning before any code ran; only the figures marked as measured are measurements.
 

@@ -1,5 +1,7 @@
 # Shard ownership
 
+**Subject:** When a shard changes its owner
+
 ## Problem
 
 A shard must finalize a standby's block within 2.5 s of its owner's death. But each change drops the owner's pool and

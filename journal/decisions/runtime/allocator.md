@@ -1,5 +1,7 @@
 # Allocator
 
+**Subject:** The cost of fresh pages
+
 ## Problem
 
 The kernel's page zeroing was the largest single symbol outside the signatures: 2 to 6 µs per payment in

@@ -1,5 +1,7 @@
 # Thread priorities
 
+**Subject:** Pools, priorities and wake-ups
+
 ## Problem
 
 With every core busy, a master block took 200-400 ms to finalize, against 16 ms otherwise, while log

@@ -1,5 +1,7 @@
 # Twin mechanisms
 
+**Subject:** Time types, the configuration in force, and which duplicates were merged
+
 A review of 0.4.0 listed duplicated mechanisms, and two kinds of mistake that compiled: mixing the clocks, and reading a stale fee.
 
 ## Time types

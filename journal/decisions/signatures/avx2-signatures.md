@@ -1,5 +1,7 @@
 # AVX2 signatures
 
+**Subject:** The first kernel
+
 [One kernel for AVX2 and AVX-512](signature-kernel.md) has since replaced this one.
 
 ## Problem

@@ -1,5 +1,7 @@
 # Field products by FMA
 
+**Subject:** The AVX2 kernel's multiplication
+
 ## Problem
 
 Half of the test machines are Zen 3, without AVX-512. Twenty of them saturated at 416,000 payments/s, with 49% of all cycles in the AVX2 [kernel](signature-windows.md).

@@ -1,5 +1,7 @@
 # The order of a verifier's jobs
 
+**Subject:** Why validators saturated while idle
+
 ## Problem
 
 Validators saturated while 14% idle, and held their latency only up to 68% busy. On 20 Zen 3 validators at saturation, the median one had built its blocks 94 ms after the tick,

@@ -1,5 +1,7 @@
 # Key cache
 
+**Subject:** Cached square roots, and three searches removed
+
 ## Problem
 
 A profile of 0.4.0 under `peak_500k.toml` on a 32-core Zen 4, which settled 343,000/s, was flat apart from signatures:

@@ -1,5 +1,7 @@
 # Signature batches
 
+**Subject:** The size and timing of signature checks
+
 ## Problem
 
 Signatures were 32 of 71 µs of server CPU per payment in `standard.toml`. Each shard flushed four equal

@@ -1,5 +1,7 @@
 # Signature kernel
 
+**Subject:** One kernel for AVX2 and AVX-512
+
 ## Problem
 
 Signatures were half of a validator's time. The library took about 4 µs with AVX-512, and

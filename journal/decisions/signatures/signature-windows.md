@@ -1,5 +1,7 @@
 # Signature windows, weights and hints
 
+**Subject:** Wide windows, 64-bit weights, hints, and cold keys
+
 ## Problem
 
 Signatures were 2.2 to 2.6 of a verifier's 5.45 µs per payment with AVX-512, and 72% of its samples with AVX2. The [kernel](signature-kernel.md) gained

@@ -1,5 +1,7 @@
 # Buckets sorted by length
 
+**Subject:** One bucket per lane, and what bounds the kernel
+
 ## Problem
 
 Signatures were 35% to 39% of a saturated verifier's samples with AVX-512, and 48% with AVX2. Each addition of the [kernel](signature-windows.md) loaded and stored eight buckets:

@@ -1,5 +1,7 @@
 # A disk-backed store, or our own columns
 
+**Subject:** QMDB costs three to four times the budget
+
 ## Problem
 
 A billion accounts do not fit today's layout. Before we built another, we asked whether a library's authenticated store could hold them within the CPU budget:

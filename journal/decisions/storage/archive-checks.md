@@ -1,5 +1,7 @@
 # Archive checks
 
+**Subject:** Reading the archive back
+
 ## Problem
 
 A review moved the archive away under a running archiver, at master height 350. The archiver went on at 351, wrote a marker that claimed

@@ -1,5 +1,7 @@
 # Archive
 
+**Subject:** Where pruned history is kept
+
 ## Problem
 
 In 0.3.0 the indexer held the only copy of pruned history. It read through the collators' public export calls, so 140 followers

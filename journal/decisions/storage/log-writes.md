@@ -1,5 +1,7 @@
 # Log writes
 
+**Subject:** How the log writes and syncs
+
 ## Problem
 
 The commit sync is on the path from the tick to finality, which has 300 ms. On one machine, 68

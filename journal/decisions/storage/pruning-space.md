@@ -1,5 +1,7 @@
 # Pruning space
 
+**Subject:** The disk space that pruning's copies need
+
 ## Problem
 
 Two fault tests had been relaxed until they passed. At their original sizes, a verifier with a 512 KiB budget on a 1 MiB disk failed with `no storage space`,

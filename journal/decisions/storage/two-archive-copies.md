@@ -1,5 +1,7 @@
 # Two archive copies
 
+**Subject:** Why one lost disk loses no history
+
 ## Problem
 
 Replicas prune a block once the archive has it, and the default archive was one directory. With four hosts, `genesis` put it beside the indexer,

@@ -1,5 +1,7 @@
 # Unarchived block repair
 
+**Subject:** Copying unarchived blocks to a new disk
+
 With the archiver stopped, replacing each validator's disk in turn lost history in 4 of 5 tries. A verifier synced from a snapshot and reported
 ready, and nothing ever filled the gap below that snapshot.
 

@@ -1,5 +1,7 @@
 # Audit
 
+**Subject:** A streaming check of a run that splits by shard
+
 ## Problem
 
 A 20-minute run at 300,000 payments/s has 360 million payments. The audit must decide exactly-once

@@ -1,5 +1,7 @@
 # Load generator
 
+**Subject:** The generator's own cost
+
 ## Problem
 
 The generator shares the machine with the servers at 300,000 payments/s, and a 50-million-account

@@ -1,5 +1,7 @@
 # Local clusters
 
+**Subject:** Ports, child processes and genesis size
+
 ## Ports of a local cluster
 
 Several devnets, benchmarks and tests run on one machine, with up to 500 ports each, and a killed process must

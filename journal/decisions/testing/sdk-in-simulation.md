@@ -1,5 +1,7 @@
 # SDK in simulation
 
+**Subject:** Running the real client code under simulated faults
+
 ## Problem
 
 The simulation's clients had their own resend loop and their own derivation of results, and checked Merkle paths but no

@@ -1,5 +1,7 @@
 # Simulation
 
+**Subject:** A seeded run of a whole cluster
+
 ## Problem
 
 The promises must hold under overlapping faults that real test runs reach too rarely, and a failure

@@ -1,5 +1,7 @@
 # Test accounts on demand
 
+**Subject:** Genesis and generators for a billion accounts
+
 ## Problem
 
 Each generator held every account's address and index, which is 36 GB for a billion. Genesis built all of its shards at once. And an equal share of 2^62 among a billion accounts

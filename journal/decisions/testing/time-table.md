@@ -1,5 +1,7 @@
 # Time table
 
+**Subject:** How servers and the bench find the slow step of a tick
+
 ## Problem
 
 The first table of where a tick's time goes needed a sampler on each machine, and a script that guessed each sample's tick from the differences of cumulative histograms.
