@@ -249,6 +249,7 @@ A change that replaces a decision's mechanism updates its status.
 | [The hottest shard, and a slow collator](measurements/hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |
 | [One machine, earlier releases](measurements/one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.4.0 |
 | [One-machine targets](measurements/one-machine-targets.md) | The isolation and CPU targets, met and missed |
+| [The rates of the payers, the feed and the relay](measurements/payer-and-feed-rates.md) |  |
 | [Rated load](measurements/rated-load.md) | 150,000 payments/s on 150 validators |
 | [Release measurements](measurements/release-measurements.md) | Every single-machine workload on 0.5.0, and its comparison with three earlier releases |
 | [Scale-out](measurements/scale-out.md) | 2 million payments/s with committees |
