@@ -31,3 +31,17 @@ blocks for free.
 A payment that covers only its fee reserves only that. Reserving the rest of the balance would refuse the sender's next
 good payments. The price: if a credit makes such a payment succeed and empty the account, the sender's payments that are
 already pooled behind it fail without a fee.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/overload.md#fairness) has what its reader acts on. These are the details behind it.
+
+A *client* is an IPv4 address or an IPv6 /64 prefix. When payments queue, the owner serves clients equally. Within a
+client, each payment counts against both its connection and its sender. So a few senders on many connections get only a
+few shares, and many senders on one connection get one. A gateway tells the owner each payment's client and connection.
+
+A tick admits no more than one block holds, by work and by bytes. From 2% to 11% of the block, by shard, stays free until just before the
+tick, so a payment that arrives after a flood still enters the next block.
+
+Beside a backlog, short queues are served in an *express batch* before each flush. It has at most 512 payments and a sixteenth of the window, and overtakes other senders'
+signature checks and admitted payments. A queue is short if it fits in that batch, and is under a quarter of the mean connection's backlog.

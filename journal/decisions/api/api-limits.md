@@ -45,3 +45,26 @@ the doubled budget admitted more medium exports than 0.4.0 did, so memory rose. 
 
 An honest reader of an absent account in a filled bucket shares 16 MB/s with everyone who floods it, and is mostly refused.
 Exports behind one gateway share that gateway's budget at the collator, without regard to their clients.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/overload.md#methods) has what its reader acts on. These are the details behind it.
+
+Anyone may call every method. A port checks the size of a gRPC request at its header, answers a larger one with `INVALID_ARGUMENT`,
+and refuses a method that has no entry in `crates/rubicon-api/src/methods.rs`. It cuts error messages to 1 KiB. An HTTP
+endpoint has the limits of the method behind it, and only `POST /v1/payments` reads a body, of at most 128 KiB.
+
+| Method | Largest request | Worst cost, and what bounds it |
+|---|---|---|
+| `Submit` | 4 MiB and 65,536 payments | A signature check per payment, in the client's fair share of the admission queue |
+| `SubmitPayment` | 128 KiB | The same, for one payment |
+| `GetStatus`, `GetReceipt` | 128 KiB | Decoding one old block and hashing its outcomes, as service work |
+| `GetSettlement` | 140 KiB | Decoding the old blocks of a binary search, one at a time per shard, as service work |
+| `GetAccount` | 4 KiB | An absence proof has 8 bytes per account of its bucket, which clients can fill. Above 2,048 accounts, a shard builds four proofs at a time, one per client, at 16 MB/s in all and without holding its state. A call that waits 2 s for its turn is refused |
+| `GetAccounts` | 4 KiB | 64 proofs of existing accounts |
+| `ExportBlocks` | 4 KiB | A block of up to 256 MiB, as a large answer. A collator loads three at a time as service work; an indexer loads two, and a gateway converts two |
+| `GetStatement`, `WatchAccount` | 4 KiB | A page of at most 10,000 entries and transfers, as a large answer. An indexer runs eight reads at a time |
+| `GetTrace` | 20 KiB | One such read |
+| `SubmitConfigChange` | 1 MiB | Checking one configuration, and its signatures up to the first invalid one |
+| `GetMasterBlock` | 4 KiB | One master block of up to 8 MiB, as a large answer |
+| `GetChainInfo`, `GetEpochStarts`, `GetIndexerStatus`, `GetStallReasons`, `WatchRouting` | 4 KiB | Copying data that is in memory |

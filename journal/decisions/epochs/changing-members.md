@@ -63,3 +63,59 @@ settled, and every audit was clean. The local machine has 32 cores, and other wo
 
 We expected a replaced owner to cost its waiting payments one tick. It did not: the slowest payment on 18 machines took 1,408 ms during the changes and
 1,405 ms before. The epoch ends just after a tick, so clients resend in time for the next one.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/reconfiguration.md#changing-members) has what its reader acts on. These are the details behind it.
+
+1. The new host waits until a master block includes the change. It asks the topology's gateways and collators, or `--api URL`, and verifies the answer. Meanwhile its processes pass `/health` and fail `/ready`.
+   Until then it opens only their admin ports.
+2. Its processes connect to their peers and copy their shards, including the slices that are still needed and the blocks that are not archived yet.
+   They do not vote. `rubicon status` shows the change as pending.
+3. Once they have synced, a master block ends the epoch, and they take over. No other process restarts. SDK clients and gateways resend
+   their unanswered payments to a new owner.
+4. The old members serve their slices until every shard has consumed them. Their processes then exit with status 0, `rubicon host` prints
+   `NAME has left the chain`, and `reconfigure` exits. About 5 s later their keys can no longer connect.
+
+| Flag | Effect |
+|---|---|
+| `--add FILE` | The file's members take the indexes and shards of the removed ones, in order. Any others are appended. An appended validator joins the committees that have every validator |
+| `--remove-validator N,...`, `--remove-collator N,...` | These leave. Without a replacement, later indexes decrease |
+| `--collators SHARD=N,N` | A shard's preferred owner and standby, by their new indexes. Adding or removing a collator without a replacement needs it |
+| `--committee SHARD=N,...` | A shard's committee, by the new indexes. Running processes copy the shards that they gain, and drop those that they lose |
+| `--redraw-committees` | Redraws part of every committee |
+| `--cancel-pending` | Cancels a pending change of members; its hosts then need a new `join`, under new names. The command refuses any other change while one is pending, and this flag while none is |
+| `--sync-timeout-s N` | How long the command waits for step 3 (600). The change stays pending afterwards |
+
+One change may add fewer than a third to the validator set or to a committee, and remove as many. It may always add one and remove one. Collators have no such limit.
+A new validator's processes share its shards by shard number. At most 1,024 joined processes can be members at a time.
+
+Every process saves the current members to `members.json` beside `topology.json`, so that directory should be writable. With the file it finds its peers after
+a restart, even with an empty data directory. A collator or verifier learns of later members from those that dial it. After 5 s without a master block, it also asks the gateways and
+collators, and verifies their answer from its own epoch and the validators in the file. It thus learns of new peers, or that it has left, even if it was down at the time.
+A gateway without master blocks asks the indexers and the other gateways for new collators, and reads the file again.
+
+`--redraw-committees` replaces as many random members of each committee as one change allows, with the validators that have the fewest shards.
+It passes over those that would leave the committee without a quorum when their site is lost.
+Repeat it to move more. The seed is the hash of *every* validator's BLS signature of the epoch's id. A key has only one such signature, so no party
+can choose the seed; a validator can only withhold its share. With `--deployment`, the command computes the shares of that directory's keys.
+For any other key, and for every key with `propose`, its operator runs:
+
+If the validators are in several sites, add `--sites` with each one's, in the order of `reconfigure members`, such as `--sites a,b,c,d,a`. The share covers that list, so nobody can
+choose the labels once the seed is known.
+
+### Replacing every member under load
+
+```sh
+cargo build --release --locked
+scripts/replace_members.py local replacement-data --rate 30000
+```
+
+This runs `workloads/replacement.toml`, with 4 validators, 16 shards and a million accounts, and meanwhile replaces every validator and collator in four
+changes. It fails unless every payment settles, no block interval exceeds 1.2 s and the audit is clean. `--help` explains the form for separate machines. It creates all keys in one directory.
+
+One run on 18 AMD EPYC virtual machines with 66 cores, 2 ms apart, with an archiver. Their traffic passes through tunnels on their own cores, and their speeds vary.
+
+| Payments/s | Settled | p99 before; during the changes | Longest block interval | Each change | Audit |
+|---|---|---|---|---|---|
+| 150,000 | All 16,878,736 | 1,311; 1,317 ms | 639 ms | 14-20 s | Clean |

@@ -105,3 +105,26 @@ A second reader found what the first version missed:
 | `apply` replaced a store that had a later final block, as after an approval by restored validators | It refuses |
 | With local directories as further sources, `apply` could start from another checkpoint than the approvers, and get another master state | The conversion reads only the plan |
 | The start of a rehearsal with the real keys is valid for the real chain | Open: rehearsal-1. It needs the times with which a recovery's start tells a drill |
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/upgrade.md) has what its reader acts on. These are the details behind it.
+
+A block can be final although no stopped validator has logged it as final. But a quorum logs a block's *notarization*, the
+first round of votes, before it votes to finalize the block. The new epoch therefore follows a notarized block, and a validator
+approves only if its own log has no later notarization or finalize vote. Any two quorums share an honest validator, which refuses a plan that omits a final block.
+A validator that commits has been locked since that check, so the old chain can finalize no later block.
+
+An approval is no signature of the epoch start, so no copy of an abandoned one can be applied. `apply` first commits for its machine's validators, if that is still needed. After the upgrade, each shard returns to its preferred owner.
+
+### Duration
+
+Release 0.6.0 ran `rubicon bench --archiver --data-dir DIR` with 5 million accounts, 16 shards and 4 validators, and drained it. Each row is three upgrades of that directory,
+followed by `rubicon host`. All 21 processes shared 32 cores with other work (load average 44 to 60), and the program had the dev profile.
+
+| Commands | Their time | Then, until every shard has a block | Then, until every process is ready | In all |
+|---|---|---|---|---|
+| `upgrade` | 4.1 to 6.1 s | 1.0 to 1.4 s | 8.4 to 9.2 s | 12.5 to 15.3 s |
+| `propose`, `approve`, `commit`, `apply` | 4.7 to 8.8 s | 0.8 to 2.2 s | 8.7 to 9.9 s | 14.6 to 17.5 s |
+
+The plan has 241 MiB. The command takes about 550 MiB of memory here, and 830 MiB with 20 million accounts. It keeps 32 bytes per account in `TMPDIR`. The slowest of seven further runs took 40 s in all, at a load average of 77.

@@ -72,3 +72,68 @@ One partition builds at 486,000 to 506,000 payments/s on 3.7 cores. Five at once
 
 - **The speed-up with long partitions is unmeasured,** and so is a read across hundreds. A year at 150,000/s takes 3.6 months at one partition's rate, divided by at most one per four cores.
 - The opening balances are written by one thread, at about 2 µs per account, before the first block.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/indexer.md#restarts-and-rebuilds) has what its reader acts on. These are the details behind it.
+
+The indexer reads new blocks from the replicas, on their peer port, which clients cannot use. It reads older ones from the
+archive. It indexes one master block at a time, so it waits while no replica or archive can serve a final block.
+A pruned block whose archive object is missing or damaged becomes a gap.
+
+Its database is in `index/` under the data directory. It writes a checkpoint at least every 30 s, or every 10 minutes on an idle
+chain. After a crash or power loss it resumes from the last checkpoint.
+
+The database has a *partition* for each `partition_duration_s` of chain time, or for each eighth of a shorter retention window. Only the newest is written, and an expired one is deleted whole.
+An earlier release's index becomes the first partition, and keeps its format.
+
+An indexer that is more than a partition behind the archive, as an empty one is, skips to the newest partition and serves that. It builds the skipped ones like damaged ones, oldest first.
+One that has a gap is indexed in order instead. The indexer repairs itself:
+
+| Cause | What it rebuilds |
+|---|---|
+| A file of a partition is damaged, unreadable or deleted, whether that shows at the start or in a later read | That partition. It keeps following the chain, and rebuilds one partition per four cores at a time, at least two |
+| The archive lacks a block that such a partition had | That partition and the later ones |
+| A recovery has dropped a block that it had indexed | The partitions from the last one that starts on the recovered chain |
+| The archive has regained the first or last block of a gap | The partitions from that block |
+| Its shards have changed, or its retention window has grown | Everything |
+
+With a retention window, a rebuild of several consecutive partitions starts from the window's beginning. So does one after a `.boundary` file and the partition before it were both lost.
+
+While a partition is built or rebuilt, a read that needs it fails with `UNAVAILABLE`. That includes any id that no other partition has. Later entries may lack their balances.
+A forward or bounce whose debit is there lacks its reference if that is over 64 master blocks older than the rebuild, or if its own lookup finds the damage. A lookup of an unknown id, or a statement without a period, takes one disk read or more in each partition.
+
+An index of only some shards that release 0.5.0 or earlier wrote lacks the references of some forwards and bounces, so it refuses searches by
+reference. It may be the only copy of its history. Once the archive is complete, stop the indexer and delete `index/`.
+
+It is a witness for starting validators.
+If it sees two conflicting final master blocks, it writes both to `fork_evidence` in the data directory, and answers
+`UNAVAILABLE` until a recovery drops one of them.
+
+An indexer is **lagging** while its newest master block is more than 5 s old by its clock. That covers a rebuild, a lost
+connection and a stopped chain. The clock starts from the wall clock, and moves forward to the newest master block of the replicas. It moves back only
+while the chain advances, to the later of that block and the wall clock, or to the newest block of a quorum of validators.
+
+| Metric | Meaning |
+|---|---|
+| `rubicon_indexer_master_height`, `rubicon_indexer_lag_seconds` | Its newest master block, and that block's age |
+| `rubicon_indexer_payments_total`, `rubicon_indexer_disk_bytes` | The payments indexed by this process, and the database's size |
+| `rubicon_indexer_rebuilds_total` | Rebuilds. The log has the reason; replace a disk that causes several |
+| `rubicon_indexer_rebuilding_partitions` | The partitions before the newest that await or are in a rebuild |
+| `rubicon_indexer_incomplete_heights` | The master heights in its retention window of which a block is lost. It survives restarts |
+| `rubicon_indexer_dropped_payment_files` | The files in `dropped/` |
+| `rubicon_indexer_incomplete_blocks_total` | Blocks that are lost, or whose inputs are |
+
+### Size and speed
+
+Three runs of `scripts/measure_history.py` on a 32-core AMD EPYC virtual machine rebuilt the index of 14.2 million payments without references, among a million accounts.
+
+| Partitions | Payments/s | CPU per payment | Bytes per payment | Peak memory |
+|---|---|---|---|---|
+| One | 486,000-506,000 | 7.2-7.9 µs | 193 | 1.5 GiB |
+| Five of up to 18 s, in parallel | 625,000-631,000 | 12.2-12.5 µs | 235 | 5.6 GiB |
+
+Each partition that is built in parallel first reads the 38 s before it, for their references. That dominates the second row; partitions of a day are unmeasured.
+With 8.1 million payments among 5 million accounts, a payment took 200 bytes. Balances add 17 bytes per account.
+
+A credit links to its payment, so each credit of a statement takes a random read. For a merchant's whole history, the feed reads sequentially.

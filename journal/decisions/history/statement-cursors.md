@@ -34,3 +34,24 @@ the time between the blocks around the recovery bounds the dropped heights. Only
 An index that was built while the archive was absent kept its gaps for good. Rebuilding whenever a gap's blocks are readable would loop, because a gap can
 come from a lost source block at another height. So the index records the lost heights themselves, and rebuilds when the archive has the first or last of a
 range. Each rebuild then shrinks a range. These records and each gap's times are in a new row, so an index of 0.4.0 opens without a rebuild.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/integration/statements.md) has what its reader acts on. These are the details behind it.
+
+A recovery can drop final blocks, and the chain then reuses their heights. A statement request whose cursor points into a dropped
+block fails, and so does a subscription that has delivered an entry of one. The error gives a height and a cursor. **Discard every
+entry of that account whose `height` is above that height, and then resume from that cursor.** A cursor cannot show where its branch left the chain,
+so they name the start of the statement, or of the retention window.
+
+A cursor of 8 bytes, from release 0.4.0 or earlier, names no epoch. It fails with that error if it can precede a recovery, and always after a recovery that listed a fork.
+
+A recovery can lack an epoch start that an indexer knows, as the second one from a backup does. Once that chain runs, the indexer saves its dropped payments, restarts itself and rebuilds.
+If its archive has the replaced start too, it logs `cannot follow the recovery with this archive`; stop it, move that archive away, and start it again.
+
+An indexer that has not reached a cursor waits up to 4 s. If it lags, it fails a newest-first page with `UNAVAILABLE`.
+
+In CSV, a reference that a spreadsheet could parse as a formula,
+number or date gets a leading apostrophe: `007` becomes `'007`. This applies if it does not start with a letter, or if no word follows its first word and that
+is a month or Boolean in one of 21 languages, or has a letter outside ASCII. A program gets the exact reference by removing one leading apostrophe.
+A reference with `=`, `+`, `-` or `@` right after a semicolon, tab or line break is in `reference_hex` instead, because many spreadsheets split lines there.

@@ -30,3 +30,31 @@ shards of existing chains between processes, on all validators at once.
 ## Open
 
 All standbys of one site's shards are in one other site, whose uplink then carries twice its share of batches. Each collator still stands by only once.
+
+## Placement in 0.7.0
+
+[The manual](../../../docs/operations/deployment.md#host-list) has what its reader acts on. These are the details behind it.
+
+Unlisted processes go to the eligible host with the fewest of their role per core. A shard's owner and
+standby share a host only if all collators do. With at least as many eligible hosts as validators, no host gets two validators' keys, and each
+validator gets cores in proportion to its load. Its shards then spread over its processes by their hosts' cores and by `--shard-weights`,
+which `--workload` estimates. If a validator has at least four hosts, and that of its consensus process has `cores = 1`, that process gets no shards in the genesis.
+With fewer hosts, validators share them; no host should hold a third of them.
+Archivers go to the first host that lists them or their role, or else to the host of `indexer-0`. Those of the second copy go to
+another host, and another site if there is one, even if no such host has the role. One copy's archivers spread over hosts only if the host list has an [`[archive]` table](archive.md#where-it-is-stored).
+
+`--indexer-shard-groups G` and `--archiver-shard-groups G` split those roles by shard: process N takes the shards that
+equal N modulo G. Twice as many processes as groups give each group a spare. With two copies of the archive, the archivers
+are split evenly between them, and each copy gets at least G.
+
+A *site* is a failure domain, such as a data centre or a region. Its name has up to 32 letters, digits, `-`, `_` and `.`, and is stored with each process in `topology.json`.
+Sites decide placement and routing, never validity. With a `site` on each host, `rubicon genesis` places the processes as follows:
+
+| What | Rule |
+|---|---|
+| Validators | Unlisted ones go to the site with the fewest, among those that have a host for another. A validator's processes stay in one site |
+| Standbys | Each is in another site than its shard's owner |
+| Committees | Each keeps a quorum without any one site, if the sites' validators allow it. The validators of a small site then get more shards |
+| Archive | Its two copies are in different sites |
+
+With `--workload`, the workload's sites label the processes, and select their hosts if those have a `site`.

@@ -53,3 +53,43 @@ for chains of every protocol version. The outages remain for the SDK, which has 
 An abandoned block below a recovery's parent still verifies, unless the epoch start lists it. One of them, pushed by a validator, halted both
 collators for good. The filter by epoch covered only received evidence. It is now in the detector, and depends on recoveries instead of epoch
 numbers, so a fork across a migration counts too.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/forks.md#how-a-fork-is-detected) has what its reader acts on. These are the details behind it.
+
+Every process, and the SDK, compares each final master block with those that it knows. Two blocks conflict if:
+
+- they have the same height and different hashes, or consecutive heights and the wrong parent hash;
+- the higher one does not have the later time;
+- one ends its epoch, and the other is a higher block of that epoch; or
+- their states list different *outages* up to the lower height. An outage is a block that came 3 s or more after its parent, or the first after a recovery. The master
+  state lists the last 64 as `(height: u64, time_ms: u64)`.
+
+A final block that the start of an upgrade drops proves a fork by itself, and is both blocks of the evidence.
+
+So do two starts of one epoch, once the other branch has a final block in it, unless this branch has been recovered since or the other is a drill.
+
+A process that skips ahead to a recent state first checks its ancestry: it gets the validators' block at its own height, and compares
+the hashes. Validators can prove that block long after they have pruned it, because they keep the summaries of the last 262,144
+blocks, which is 43 hours at one block per tick. If none of them has it, the outages decide. If the process has also missed 64
+outages, it refuses the state and logs that its data directory must be emptied.
+
+An archiver or indexer sends its newest block to a validator twice a second. The validator compares it with its own block at that
+height, or with its head if that is lower. If they conflict, both processes halt. If the block is of a later epoch or does not verify, the validator first fetches that process's epoch starts.
+Each validator also asks a collator for later starts every 4 s.
+
+A collator or verifier that holds two conflicting blocks:
+
+- keeps its last block, and stops voting, proposing and answering clients;
+- syncs both blocks and their proofs to its log, so that it stays halted after a restart;
+- fails `/ready`, and sets `rubicon_master_fork_detected`;
+- sends the evidence to the validators, which verify it, halt and pass it to their followers.
+
+A gateway answers no client either, and stays halted through the file `fork_evidence` beside its `config.toml`, which it deletes once it learns of the recovery.
+
+Keep every data directory, and recover the chain. The recovery chooses a branch, so the evidence
+no longer counts. A conflicting block from before a recovery is refused, and halts nobody.
+
+Peers notice when two processes keep replacing each other's connections. They log `two processes use the key of one peer`,
+and count `rubicon_network_duplicate_identities_total`. Stop one of the two: together they can cast conflicting votes.

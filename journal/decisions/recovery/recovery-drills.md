@@ -40,3 +40,29 @@ Found by listing the callers of `add_epoch_starts`:
 
 If the live chain has made no block since the copy, the drill is a recovery in every observable respect. No settled payment is lost then.
 A verifier of finality cannot forget an epoch, so a new client that reaches only a Byzantine collator with a drill's start must be restarted.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/recovery.md#drills) has what its reader acts on. These are the details behind it.
+
+A *drill* is a recovery of an isolated copy of the chain. Its epoch start has valid approvals, but cannot undo the live chain. Each recovery's start states
+the time of the newest block that its signers knew, and the time of the proposal. A replica, archiver or indexer that meets one asks the validators, and follows the first row that applies:
+
+| Finding | The process |
+|---|---|
+| It holds a final block from after the proposal | Refuses the start. So do `approve` and `apply` |
+| Over a third of the validators have taken the start | Takes it |
+| It or a validator holds a block that the signers did not know, or another start of that epoch | Refuses it, and asks again later |
+| A quorum of the validators has answered, or the recovered chain has replaced validators | Takes it. So validators that are restored from before a real recovery do not fork the chain |
+| None of these | Waits, and does not start voting. An indexer takes a start from the archive |
+
+A refusal is logged, and counts in `rubicon_refused_recoveries_total`. Gateways and clients refuse a start if they or a collator have a block from after the proposal.
+A collator shows them no start until it has synced.
+
+A process that starts on a drill's data directory or archive stays unready, and `/ready` says so. Empty that directory. The chain runs on, as with any failed process.
+
+`recover` reports the blocks that an earlier recovery dropped without knowing them as a fork, also in `retired-*` directories, and lists their payments.
+To keep them instead, move away the sources that hold that recovery's start.
+
+A start of release 0.6.0 or earlier has neither time. Every block above its parent counts as unknown in the table, but clients do not check it and `recover` does not report what it dropped.
+A drill cannot be told from a real recovery if the live chain has made no block since the copy. Destroy a drill's data when it ends.

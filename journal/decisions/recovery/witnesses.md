@@ -40,3 +40,32 @@ A hard link and `chown` change the change time of every file and nothing else. S
 | Write that file at opening and closing (**chosen**) | `cp` deletes nothing, so the newer file stays beside the restored one. After a crash the length proves nothing, so `chown` then counts as a restore, as in 0.4.0 |
 
 For the same reason, the archiver looks past its restored progress marker for later objects.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/forks.md#witnesses) has what its reader acts on. These are the details behind it.
+
+Archivers, collators and indexers are *witnesses*: they do not vote, but they know final blocks. Until a starting validator
+votes, it asks each of them twice a second for its newest final block and the epoch starts that it knows. It does not vote before its clock is set,
+and after a confirmation it waits for new answers. A block counts only with a valid
+finalization, so a witness cannot invent one.
+
+| The witnesses | The validator |
+|---|---|
+| Show a later block whose data a reachable validator holds, as after a power loss | Adopts it, and resumes |
+| Show any other later block | Waits, even if operators confirm the start. It logs the finalization, so it cannot fork after a restart either |
+| Show none, and an archiver is among them, or the topology has no archiver | Resumes, after at most 2.5 s of waiting for the others |
+| All are silent | Waits for any one of them, or for a confirmation, unless over a third of the validators are voting |
+| Show none, but every archiver is silent or started on an empty archive | Waits for the archive, or for a confirmation |
+
+The last row is an exception to P4: the validators have all the data, and still wait. It does not
+apply if the validator has a final block from the last minute. One answer then suffices, and it waits 0.5 s for a witness that refuses the connection, at most 2.5 s for one that does not answer, and not at all if
+over a third of the validators are voting. An empty archive is accepted until an epoch has its first block.
+Running validators never ask, so a partition of any length needs no operator.
+
+The command creates the file `confirm_start` in the data directory of each of the host's validators. A running validator deletes
+it within a second, and a stopped one at its next start, so it applies to one run.
+
+`rubicon devnet` can read every data directory and the archive. It confirms the start if over a third of the validators hold the newest
+final block found in any of them, so a copied devnet resumes. Otherwise it refuses to start, and names `rubicon recover`.
+Processes that it restarts later get no confirmation.

@@ -81,3 +81,34 @@ Measured on one 32-core machine with 8 shards and 4,000 payments/s, pausing two 
 
 The cost: a Byzantine standby now needs a block that is 150 ms late to take a shard, where it needed 750 ms. Protocol version 3
 removes that with [failover votes](ownership-under-faults.md#failover-votes).
+
+## Failover deadlines in 0.7.0
+
+[The manual](../../../docs/operations/deployment.md#failover) has what its reader acts on. These are the details behind it.
+
+Of a shard's two collators, the configuration names the first as its *preferred owner*. A *term* is one collator's uninterrupted time as owner.
+
+A shard's owner has one deadline, which each final block renews. Once it has expired, the master chain passes the shard to its
+other collator, if that asks for it with the votes of a quorum of the verifiers. Time in which the master chain stands still hardly counts.
+
+| Situation | Deadline after the last final block |
+|---|---|
+| The owner answers, but the verifiers have stored no new block | 3.15 s |
+| They have stored one, which leaders may have omitted | 4.2 s |
+| The standby and a quorum of verifiers find the owner silent | 0.75 s, so a dead owner usually costs one tick. After a stall of the master chain, the first block moves the shard. This does not apply after a failover, until a term has lasted 3.6 s |
+| They find the owner stale | 1.35 s, and only blocks that read the standby's newer data renew it. After one failover 1.95 s, and after further ones 3 s |
+| Over a third of the other shards are late too, which points to the verifiers | Up to 0.6 s more, unless the owner is silent or has just replaced another |
+| Before the shard's first block | 4.8 s |
+
+The standby probes the owner from just before each tick until that tick's block is final. Once a reply is overdue, it asks the
+verifiers for *failover votes*, and each probes the owner itself. A verifier votes after 250 ms without an answer. If the last answer took longer, it adds that time, up to 500 ms.
+It measures the round trip at a term's first block and every 16 ticks, and adds 500 ms until it has. The standby
+reports the owner *silent*, with a quorum of votes, after about 250 ms plus three round trips. The shard moves only if its block is also
+over 150 ms later in the tick than the previous one.
+
+An owner is *stale* if its last final block has a `master_ref` that is 1.8 s old, and the standby has newer inbound data.
+A verifier votes for that too, unless it received that block's proposal while the `master_ref` was under 1.2 s old.
+
+The preferred owner gets the shard back once it has caught up and 4.8 s have passed. That *failback delay* doubles, up to
+5 minutes, each time it loses the shard again within 30 s. A failback, or a report of newer data, waits while the
+shard has missed a tick. The master chain's clock decides that, so a standby cannot keep the shard by backdating its blocks.

@@ -81,3 +81,12 @@ other tenants. But the log fills new pages at 340 MB/s, and the recently freed o
 
 A restart now reads its records from the disk. Killing every process after 40 s of that load resumed in 6.0 s. I did
 not measure the same case without the change, so its cost is unknown.
+
+## What genesis writes in 0.7.0
+
+[The manual](../../../docs/operations/deployment.md#configtoml) has what its reader acts on. These are the details behind it.
+
+| Key | Default | Meaning |
+|---|---|---|
+| `min_resident_mib` | 0. On a chain of 500,000 accounts or more, genesis writes 320 per core of the process's share, up to 384 for a collator and 768 for a verifier. A collator that is alone on its host gets 800 per core, up to 2,400, and a verifier 640, up to 3,840 | Memory to touch in advance, so that a burst does not wait for the host to supply pages. It delays a first start by up to 25 s, and stops when half of the machine's memory is used |
+| `worker_thread_count`, `compute_thread_count` | By core count | Threads for I/O, and for signatures and builds. One large build may use 8 threads even if this is lower |

@@ -39,3 +39,19 @@ returning to the lower acknowledgement whenever pruning has freed space would lo
 The test of an added copy failed twice under `cargo test`, after two passes under nextest: the copy was ready, and an export then found nothing in it.
 An empty copy counted as that of a new chain while the tip was unknown and it had fetched at most 8 blocks. An operator who then replaced the first disk could have lost history.
 A copy is now unready until its first write, which costs a new chain's archivers up to 5 s. The health that validators wait for is unchanged.
+
+## The rules in 0.7.0
+
+[The manual](../../../docs/operations/archive.md#two-copies) has what its reader acts on. These are the details behind it.
+
+An archiver's `archive_copy` in `topology.json` is 0, the default, or 1. Each copy is written from the replicas independently, and replicas prune only what both have.
+A stopped archiver therefore makes the replicas' logs grow. Once a disk has under three budgets free, its replica logs an error and prunes what the other copy has, so payments
+continue. Those blocks then have one copy until the stopped archiver has refilled.
+
+| Task | With two copies |
+|---|---|
+| Replace a lost disk | Start its archiver on an empty directory. It stores new blocks at once, and takes the pruned ones and their snapshots from the other copy. **It is not ready until it has them,** so wait for that before you touch the other disk |
+| Repair damage | The checks take the objects from the other copy. A block counts as lost only if that lacks it too |
+| Rebuild an index | An indexer reads whichever copy answers and is the most complete |
+| Export | Pass either archiver's configuration |
+| Recover | `recover` reads the most complete copy on its machine |
