@@ -1,4 +1,4 @@
-//! The chain's history in object storage. `docs/operations/archive.md` specifies the objects.
+//! The chain's history in object storage. `docs/reference/stored-formats.md` specifies the objects.
 //!
 //! | Type | Job |
 //! |---|---|

@@ -27,7 +27,7 @@ pub struct BlockMessages {
 pub struct MessageRow {
     /// The payment that caused the message.
     pub payment_id: Hash,
-    /// One of the names that `docs/operations/archive.md` lists.
+    /// The name of the payment's action, or `credit`, `forward` or `bounce`.
     pub kind: &'static str,
     /// The message's outcome.
     pub outcome: Outcome,

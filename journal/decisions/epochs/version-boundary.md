@@ -89,7 +89,7 @@ All of it is pure: bytes in, verified values out. The upgrade opens the files, c
 
 ## Results
 
-With 5 million accounts, the commands and the restart took 12.5 to 17.5 s; [the manual](../../../docs/operations/upgrade.md#duration) has the table. One conversion costs about 3 s of CPU,
+With 5 million accounts, the commands and the restart took 12.5 to 17.5 s; [Duration](#duration) has the table. One conversion costs about 3 s of CPU,
 spread over the shards, so repeating it in each step is cheaper than trusting a stored result. `apply` is the longest step: it writes six copies of the state, one process after another.
 That chain had been drained, so the time for a deep backlog is not measured.
 

@@ -41,7 +41,7 @@ validator gets cores in proportion to its load. Its shards then spread over its 
 which `--workload` estimates. If a validator has at least four hosts, and that of its consensus process has `cores = 1`, that process gets no shards in the genesis.
 With fewer hosts, validators share them; no host should hold a third of them.
 Archivers go to the first host that lists them or their role, or else to the host of `indexer-0`. Those of the second copy go to
-another host, and another site if there is one, even if no such host has the role. One copy's archivers spread over hosts only if the host list has an [`[archive]` table](archive.md#where-it-is-stored).
+another host, and another site if there is one, even if no such host has the role. One copy's archivers spread over hosts only if the host list has an `[archive]` table.
 
 `--indexer-shard-groups G` and `--archiver-shard-groups G` split those roles by shard: process N takes the shards that
 equal N modulo G. Twice as many processes as groups give each group a spare. With two copies of the archive, the archivers

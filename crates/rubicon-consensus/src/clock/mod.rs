@@ -1,8 +1,8 @@
 //! Sets the process's chain clock from the validators', and keeps it near theirs.
 //!
 //! Until it is set, the clock counts from the last final block's time, so setting it never moves
-//! it far backward, and the process neither proposes nor votes for a block. `docs/operations/clocks.md`
-//! describes the rules.
+//! it far backward, and the process neither proposes nor votes for a block.
+//! `journal/decisions/consensus/chain-clock.md` describes the rules.
 
 mod record;
 mod rules;
