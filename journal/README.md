@@ -26,21 +26,21 @@ A change that replaces a decision's mechanism updates its status.
 | Entry | Subject | Status |
 |---|---|---|
 | [Admission fairness](decisions/admission/admission-fairness.md) | Turns for clients, connections and senders; reserving funds | Current |
-| [Admission](decisions/admission/admission.md) | One answer per submission, and the same one for a resend | Current |
-| [Execution capacity](decisions/admission/execution-capacity.md) | Sharing a process's cores among its shards | Current |
+| [Admission](decisions/admission/admission.md) | One answer per submission, and the same one for a resend | Partly superseded: the queues by [One window](decisions/admission/one-window.md), and the tracking of settlement by [Proved results](decisions/clients/proved-results.md) |
+| [Execution capacity](decisions/admission/execution-capacity.md) | Sharing a process's cores among its shards | Superseded by [One window](decisions/admission/one-window.md) |
 | [Express checks for bystanders](decisions/admission/express-checks.md) | How a short queue passes a backlog | Current |
-| [Isolation](decisions/admission/isolation.md) | Keeping a hot shard's cost away from other payments | Current |
-| [One window](decisions/admission/one-window.md) | One limit on a block's work, and one mempool | Current |
-| [Overload](decisions/admission/overload.md) | The first controllers | Current |
+| [Isolation](decisions/admission/isolation.md) | Keeping a hot shard's cost away from other payments | Partly superseded: speculation by [Building in pieces](decisions/engine/building-in-pieces.md) |
+| [One window](decisions/admission/one-window.md) | One limit on a block's work, and one mempool | Partly superseded: the budget of a flooded shard by [The order of a verifier's jobs](decisions/signatures/job-order.md) |
+| [Overload](decisions/admission/overload.md) | The first controllers | Superseded by [One window](decisions/admission/one-window.md) |
 | [The limit on one sender](decisions/admission/sender-limit.md) | Why one sender can make 277,000 transfers/s | Current |
 
 ### api
 
 | Entry | Subject | Status |
 |---|---|---|
-| [API limits](decisions/api/api-limits.md) | What one request can cost | Current |
+| [API limits](decisions/api/api-limits.md) | What one request can cost | Partly superseded: the layout of absence proofs by [State layout](decisions/state/state-layout.md) |
 | [Explorer](decisions/api/explorer.md) | Pages that mark what they do not know | Current |
-| [Gateway forwarding](decisions/api/gateway-forwarding.md) | How the gateway forwards payments and reads | Current |
+| [Gateway forwarding](decisions/api/gateway-forwarding.md) | How the gateway forwards payments and reads | Partly superseded: unverified routing by [Client trust](decisions/clients/client-trust.md) |
 | [Port limits](decisions/api/port-limits.md) | Memory and connections of the API ports | Current |
 | [Proxies](decisions/api/proxies.md) | Body limits, shared addresses and library defaults behind a load balancer | Current |
 | [Read tokens](decisions/api/read-tokens.md) | Private statements, and the leaks through forged payments | Current |
@@ -52,32 +52,32 @@ A change that replaces a decision's mechanism updates its status.
 | Entry | Subject | Status |
 |---|---|---|
 | [Batch payouts](decisions/clients/batch-payouts.md) | Paying a file without paying anyone twice | Current |
-| [Client trust](decisions/clients/client-trust.md) | What a client believed from a collator | Current |
+| [Client trust](decisions/clients/client-trust.md) | What a client believed from a collator | Superseded by [Proved results](decisions/clients/proved-results.md), except for the routing |
 | [Ordered resends](decisions/clients/ordered-resends.md) | Keeping a sender's order across a failover | Current |
 | [Proved results](decisions/clients/proved-results.md) | Evidence for every final answer | Current |
 | [SDKs that store each payment and stream it](decisions/clients/sdks.md) | Storing each payment before it is streamed, in Python and TypeScript | Current |
 | [Sequence allocator](decisions/clients/sequence-allocator.md) | Concurrent payments of one account | Current |
-| [Stale reads](decisions/clients/stale-reads.md) | Old states, first use, and complete statements | Current |
+| [Stale reads](decisions/clients/stale-reads.md) | Old states, first use, and complete statements | Partly superseded: what `groups_hash` covers by [A flatter engine](decisions/engine/flat-engine.md) |
 
 ### consensus
 
 | Entry | Subject | Status |
 |---|---|---|
-| [Anchored timeouts](decisions/consensus/anchored-timeouts.md) | When a proposal is due, and the length of a term | Current |
+| [Anchored timeouts](decisions/consensus/anchored-timeouts.md) | When a proposal is due, and the length of a term | Partly superseded: terms of 32 views by [Who leads, and for how long](decisions/consensus/leader-schedule.md) |
 | [Chain clock](decisions/consensus/chain-clock.md) | Chain time that ignores steps of the wall clock | Current |
 | [Clock synchronization](decisions/consensus/clock-synchronization.md) | Not starting chain time from a clock that the host knows to be unsynchronized | Current |
 | [Consensus vote durability](decisions/consensus/consensus-vote-durability.md) | Which votes are synced, and where | Current |
-| [Consensus vote routing](decisions/consensus/consensus-vote-routing.md) | Votes to the leader, and leader timeouts | Current |
+| [Consensus vote routing](decisions/consensus/consensus-vote-routing.md) | Votes to the leader, and leader timeouts | Partly superseded: the timeouts by [Anchored timeouts](decisions/consensus/anchored-timeouts.md), the routes between sites by [Site collectors](decisions/consensus/site-collectors.md), and the inclusion duty by [Cumulative votes](decisions/consensus/cumulative-votes.md) |
 | [Cumulative votes](decisions/consensus/cumulative-votes.md) | Tick votes in place of standalone certificates and the inclusion duty | Current |
 | [Early master_ref](decisions/consensus/early-master-ref.md) | Naming a master height before it is final | Current |
 | [Who leads, and for how long](decisions/consensus/leader-schedule.md) | One view per leader, and which validators do not lead | Current |
-| [Lost votes](decisions/consensus/lost-votes.md) | No conflicting vote after a lost disk | Current |
+| [Lost votes](decisions/consensus/lost-votes.md) | No conflicting vote after a lost disk | Partly superseded: the rule for a stall by [Restored quorum](decisions/recovery/restored-quorum.md), and terms of several views by [Who leads, and for how long](decisions/consensus/leader-schedule.md) |
 | [Master state machine](decisions/consensus/master-state-machine.md) | The vote and follower paths without I/O | Current |
 | [The optimistic proposal](decisions/consensus/optimistic-proposal.md) | How a leader proposes before the tick votes, although owners may withhold blocks | Current |
-| [check-2: a validator restored from a device image can cast a conflicting vote (no fix)](decisions/consensus/restored-device.md) | Why no protocol stops a validator that was restored from a device image from voting twice | Current |
-| [Shard certificates](decisions/consensus/shard-certificates.md) | Ed25519 lists or BLS aggregates | Current |
-| [Site collectors](decisions/consensus/site-collectors.md) | Assembling certificates in every site | Current |
-| [Tick votes](decisions/consensus/tick-votes.md) | The path from a stored block to finality | Current |
+| [check-2: a validator restored from a device image can cast a conflicting vote (no fix)](decisions/consensus/restored-device.md) | Why no protocol stops a validator that was restored from a device image from voting twice | Rejected: no fix was adopted. [Witnesses](decisions/recovery/witnesses.md) supply the evidence that validators lack |
+| [Shard certificates](decisions/consensus/shard-certificates.md) | Ed25519 lists or BLS aggregates | Superseded by [Tick votes](decisions/consensus/tick-votes.md) and [Cumulative votes](decisions/consensus/cumulative-votes.md). The two schemes now sign only failover votes |
+| [Site collectors](decisions/consensus/site-collectors.md) | Assembling certificates in every site | Current. [Who leads, and for how long](decisions/consensus/leader-schedule.md) has since added the reports of lateness |
+| [Tick votes](decisions/consensus/tick-votes.md) | The path from a stored block to finality | Partly superseded: the certificates of late blocks by [Cumulative votes](decisions/consensus/cumulative-votes.md), and the routes between sites by [Site collectors](decisions/consensus/site-collectors.md) |
 
 ### engine
 
@@ -85,12 +85,12 @@ A change that replaces a decision's mechanism updates its status.
 |---|---|---|
 | [Application size bounds](decisions/engine/application-size-bounds.md) | Deriving block size bounds from the application | Current |
 | [Applications](decisions/engine/applications.md) | Running an executor other than payments | Current |
-| [Block build](decisions/engine/block-build.md) | The cost of one build, against its roofline | Current |
-| [Building in pieces](decisions/engine/building-in-pieces.md) | An order of messages that lets a block be built in pieces | Current |
+| [Block build](decisions/engine/block-build.md) | The cost of one build, against its roofline | Partly superseded: the execution loop by [A flatter engine](decisions/engine/flat-engine.md), and the tree by [State layout](decisions/state/state-layout.md) |
+| [Building in pieces](decisions/engine/building-in-pieces.md) | An order of messages that lets a block be built in pieces | Partly superseded: the tree's hashing by [A flatter engine](decisions/engine/flat-engine.md). [Version boundary](decisions/epochs/version-boundary.md) removed the order of version 1 |
 | [Deep backlog](decisions/engine/deep-backlog.md) | Time and memory with 3 million queued messages | Current |
 | [A flatter engine](decisions/engine/flat-engine.md) | What each change to the hot path gains | Current |
 | [Hot forwarder](decisions/engine/hot-forwarder.md) | A hot account that forwards its credits | Current |
-| [Incremental builds](decisions/engine/incremental-builds.md) | Executing a block as its inputs arrive | Current |
+| [Incremental builds](decisions/engine/incremental-builds.md) | Executing a block as its inputs arrive | Partly superseded: the times of the flushes by [The order of a verifier's jobs](decisions/signatures/job-order.md) |
 | [Many ranges](decisions/engine/many-ranges.md) | More hot accounts than `max_open_ranges` | Current |
 | [Planner](decisions/engine/planner.md) | Open ranges, the per-account cap, group shape and back-pressure | Current |
 
@@ -99,12 +99,12 @@ A change that replaces a decision's mechanism updates its status.
 | Entry | Subject | Status |
 |---|---|---|
 | [Changing members](decisions/epochs/changing-members.md) | Identity and addresses of joining processes, and replacing every member under load | Current |
-| [Epoch changes](decisions/epochs/epoch-changes.md) | Epoch ids, and entering an epoch of a stopped chain | Current |
+| [Epoch changes](decisions/epochs/epoch-changes.md) | Epoch ids, and entering an epoch of a stopped chain | Current for a stopped chain. A running one uses [Live epochs](decisions/epochs/live-epochs.md) |
 | [Legacy readers](decisions/epochs/legacy-readers.md) | Why the old formats are frozen copies, and which live types still hold them | Current |
-| [Live epochs](decisions/epochs/live-epochs.md) | How consensus ends an epoch without a stop | Current |
+| [Live epochs](decisions/epochs/live-epochs.md) | How consensus ends an epoch without a stop | Partly superseded: raising the protocol version by [Version boundary](decisions/epochs/version-boundary.md) |
 | [Live reconfiguration](decisions/epochs/live-reconfiguration.md) | Changing parameters without a stop | Current |
-| [Migration agreement](decisions/epochs/migration-agreement.md) | Agreeing on where epoch 1 starts | Current |
-| [Protocol upgrade](decisions/epochs/protocol-upgrade.md) | Activating version 3, and refusing a downgrade | Current |
+| [Migration agreement](decisions/epochs/migration-agreement.md) | Agreeing on where epoch 1 starts | Superseded by [Version boundary](decisions/epochs/version-boundary.md) |
+| [Protocol upgrade](decisions/epochs/protocol-upgrade.md) | Activating version 3, and refusing a downgrade | Superseded by [Version boundary](decisions/epochs/version-boundary.md) |
 | [Readers across epochs](decisions/epochs/readers-across-epochs.md) | The archive, checkpoints and retired keys | Current |
 | [Version boundary](decisions/epochs/version-boundary.md) | Converting any earlier chain to version 5, so that no live process reads an old block | Current |
 
@@ -114,8 +114,8 @@ A change that replaces a decision's mechanism updates its status.
 |---|---|---|
 | [The feed](decisions/history/feed.md) | Entries derived from verified exports, cursors that survive recoveries, and the relay | Current |
 | [Index partitions](decisions/history/index-partitions.md) | Damage costs one day of the index; 193 bytes per payment; parallel builds | Current |
-| [Indexer cache](decisions/history/indexer-cache.md) | The indexer as a cache of the archive | Current |
-| [Indexer storage](decisions/history/indexer-storage.md) | The first indexer's database | Current |
+| [Indexer cache](decisions/history/indexer-cache.md) | The indexer as a cache of the archive | Partly superseded: the single database, its rows and its retention by [Index partitions](decisions/history/index-partitions.md) |
+| [Indexer storage](decisions/history/indexer-storage.md) | The first indexer's database | Superseded by [Indexer cache](decisions/history/indexer-cache.md) |
 | [Reconciliation exports](decisions/history/reconciliation-exports.md) | Exports for analysis, from the archive | Current |
 | [Statement cursors](decisions/history/statement-cursors.md) | Cursors across recoveries | Current |
 
@@ -124,7 +124,7 @@ A change that replaces a decision's mechanism updates its status.
 | Entry | Subject | Status |
 |---|---|---|
 | [Channel table](decisions/network/channel-table.md) | Limits for every peer message | Current |
-| [Multicast](decisions/network/multicast.md) | A relay tree or an erasure code | Current |
+| [Multicast](decisions/network/multicast.md) | A relay tree or an erasure code | Partly superseded: the groups and the choice of relays by [Relays and sites](decisions/network/relays-and-sites.md), and of providers by [One fetcher](decisions/replication/one-fetcher.md) |
 | [Network](decisions/network/network.md) | The peer transport | Current |
 | [Relays and sites](decisions/network/relays-and-sites.md) | Groups within sites, even relay load, and fetching from nearby peers | Current |
 | [Sites in a deployment](decisions/network/sites-in-a-deployment.md) | Where labels are stored, and how placement and redraws use them | Current |
@@ -134,13 +134,13 @@ A change that replaces a decision's mechanism updates its status.
 
 | Entry | Subject | Status |
 |---|---|---|
-| [Account extensions and named counters](decisions/payments/account-extensions.md) | A plain part, tagged extensions and named counters | Current |
-| [Account keys](decisions/payments/account-keys.md) | Replacing an account's keys; m of n | Current |
-| [Account rules](decisions/payments/account-rules.md) | Rules against stranded money and free state | Current |
+| [Account extensions and named counters](decisions/payments/account-extensions.md) | A plain part, tagged extensions and named counters | Partly superseded: the ids of counters by [Holds, grants and controls](decisions/payments/delegated-actions.md) |
+| [Account keys](decisions/payments/account-keys.md) | Replacing an account's keys; m of n | Partly superseded: a key change's sequence number by [Key sequence](decisions/payments/key-sequence.md) |
+| [Account rules](decisions/payments/account-rules.md) | Rules against stranded money and free state | Partly superseded: a credit opens no account off the curve ([The cost of opening an account](decisions/payments/opening-accounts.md)), and 20 million accounts per shard are free ([Saving a large state](decisions/state/saved-states.md)) |
 | [Actions and postings](decisions/payments/actions.md) | One module per action, and one derivation of amounts | Current |
 | [Holds, grants and controls](decisions/payments/delegated-actions.md) | Ids without tombstones, who pays for what, and funds across counters | Current |
 | [Issuance](decisions/payments/issuance.md) | Minting, burning and collecting fees | Current |
-| [Key sequence](decisions/payments/key-sequence.md) | A separate counter for key changes | Current |
+| [Key sequence](decisions/payments/key-sequence.md) | A separate counter for key changes | Current. [Account extensions and named counters](decisions/payments/account-extensions.md) generalizes it |
 | [Max fee](decisions/payments/max-fee.md) | A signed maximum fee, and a reserve for forwarding accounts | Current |
 | [The cost of opening an account](decisions/payments/opening-accounts.md) | A Jacobi symbol for new addresses, and their work | Current |
 
@@ -148,8 +148,8 @@ A change that replaces a decision's mechanism updates its status.
 
 | Entry | Subject | Status |
 |---|---|---|
-| [Block commitments](decisions/protocol/block-commitments.md) | What a header commits to | Current |
-| [Compact encodings](decisions/protocol/compact-encodings.md) | Shorter batches and slices | Current |
+| [Block commitments](decisions/protocol/block-commitments.md) | What a header commits to | Partly superseded: the proof of absence by [State layout](decisions/state/state-layout.md) |
+| [Compact encodings](decisions/protocol/compact-encodings.md) | Shorter batches and slices | Partly superseded: the recipients and numbers of a batch by [Recipients by index](decisions/protocol/recipient-indexes.md) |
 | [Recipients by index](decisions/protocol/recipient-indexes.md) | Fewer bytes to a verifier of all shards | Current |
 
 ### recovery
@@ -167,11 +167,11 @@ A change that replaces a decision's mechanism updates its status.
 
 | Entry | Subject | Status |
 |---|---|---|
-| [Catch-up isolation](decisions/replication/catch-up-isolation.md) | Keeping a returning validator's cost away from live blocks | Current |
+| [Catch-up isolation](decisions/replication/catch-up-isolation.md) | Keeping a returning validator's cost away from live blocks | Partly superseded: the hedge delays by [One fetcher](decisions/replication/one-fetcher.md) |
 | [One fetcher](decisions/replication/one-fetcher.md) | One hedging rule and one download window; the pace of the archive's check | Current |
-| [Ownership under faults](decisions/replication/ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers | Current |
-| [Replica design](decisions/replication/replica-design.md) | How a shard's replicas exchange and keep data | Current |
-| [Shard ownership](decisions/replication/shard-ownership.md) | When a shard changes its owner | Current |
+| [Ownership under faults](decisions/replication/ownership-under-faults.md) | Faulty standbys and leaders, and slow verifiers | Partly superseded: the inclusion duty, and failover without votes, by [Cumulative votes](decisions/consensus/cumulative-votes.md) |
+| [Replica design](decisions/replication/replica-design.md) | How a shard's replicas exchange and keep data | Partly superseded: settlement by [Proved results](decisions/clients/proved-results.md), and snapshot downloads by [State sync](decisions/state/state-sync.md) |
+| [Shard ownership](decisions/replication/shard-ownership.md) | When a shard changes its owner | Partly superseded: a shard now fails over only on votes ([Ownership under faults](decisions/replication/ownership-under-faults.md), [Cumulative votes](decisions/consensus/cumulative-votes.md)) |
 
 ### runtime
 
@@ -180,40 +180,40 @@ A change that replaces a decision's mechanism updates its status.
 | [Allocator](decisions/runtime/allocator.md) | The cost of fresh pages | Current |
 | [From the socket to the log](decisions/runtime/socket-to-log.md) | A verifier's costs outside the engine, and why its cores seem idle | Current |
 | [Stalled dependencies](decisions/runtime/stalled-dependencies.md) | Each call that can wait on a disk, a name server or an output, and its bound | Current |
-| [Thread priorities](decisions/runtime/thread-priorities.md) | Pools, priorities and wake-ups | Current |
-| [Twin mechanisms](decisions/runtime/twin-mechanisms.md) | Time types, the configuration in force, and which duplicates were merged | Current |
+| [Thread priorities](decisions/runtime/thread-priorities.md) | Pools, priorities and wake-ups | Partly superseded: the order of jobs, and where batches are decoded, by [The order of a verifier's jobs](decisions/signatures/job-order.md) |
+| [Twin mechanisms](decisions/runtime/twin-mechanisms.md) | Time types, the configuration in force, and which duplicates were merged | Partly superseded: the five restore loops by [Saving a large state](decisions/state/saved-states.md), and rules by version by [Version boundary](decisions/epochs/version-boundary.md) |
 
 ### signatures
 
 | Entry | Subject | Status |
 |---|---|---|
-| [AVX2 signatures](decisions/signatures/avx2-signatures.md) | The first kernel | Current |
+| [AVX2 signatures](decisions/signatures/avx2-signatures.md) | The first kernel | Superseded by [Signature kernel](decisions/signatures/signature-kernel.md) |
 | [Field products by FMA](decisions/signatures/float-multiplication.md) | The AVX2 kernel's multiplication | Current |
 | [The order of a verifier's jobs](decisions/signatures/job-order.md) | Why validators saturated while idle | Current |
-| [Key cache](decisions/signatures/key-cache.md) | Cached square roots, and three searches removed | Current |
+| [Key cache](decisions/signatures/key-cache.md) | Cached square roots, and three searches removed | Current for the cache of square roots. The filter per undo log is gone |
 | [The owner's check with AVX2](decisions/signatures/owner-check.md) | Cached keys in the library's batch equation | Current |
-| [Signature batches](decisions/signatures/signature-batches.md) | The size and timing of signature checks | Current |
+| [Signature batches](decisions/signatures/signature-batches.md) | The size and timing of signature checks | Superseded by [Signature jobs and forgeries](decisions/signatures/signature-jobs.md) and [The order of a verifier's jobs](decisions/signatures/job-order.md) |
 | [Signature jobs and forgeries](decisions/signatures/signature-jobs.md) | Job sizes, forging owners, and forgeries from clients | Current |
-| [Signature kernel](decisions/signatures/signature-kernel.md) | One kernel for AVX2 and AVX-512 | Current |
-| [Signature windows, weights and hints](decisions/signatures/signature-windows.md) | Wide windows, 64-bit weights, hints, and cold keys | Current |
+| [Signature kernel](decisions/signatures/signature-kernel.md) | One kernel for AVX2 and AVX-512 | Partly superseded: windows, weights and hints by [Signature windows, weights and hints](decisions/signatures/signature-windows.md), and the AVX2 limbs by [Field products by FMA](decisions/signatures/float-multiplication.md) |
+| [Signature windows, weights and hints](decisions/signatures/signature-windows.md) | Wide windows, 64-bit weights, hints, and cold keys | Partly superseded: the filling of buckets by [Buckets sorted by length](decisions/signatures/sorted-buckets.md) |
 | [Buckets sorted by length](decisions/signatures/sorted-buckets.md) | One bucket per lane, and what bounds the kernel | Current |
 
 ### state
 
 | Entry | Subject | Status |
 |---|---|---|
-| [A disk-backed store, or our own columns](decisions/state/disk-backed-store.md) | QMDB costs three to four times the budget | Current |
+| [A disk-backed store, or our own columns](decisions/state/disk-backed-store.md) | QMDB costs three to four times the budget | Rejected in favor of [State layout](decisions/state/state-layout.md) |
 | [Saving a large state](decisions/state/saved-states.md) | Change files, the address file, and chunks in the archive | Current |
 | [State layout](decisions/state/state-layout.md) | Columns and a committed index, in 30 bytes per account | Current |
 | [State sync](decisions/state/state-sync.md) | Verified chunks from several peers, and catching up by commit records | Current |
-| [State tree](decisions/state/state-tree.md) | The accounts' Merkle tree up to 0.6.0 | Current |
+| [State tree](decisions/state/state-tree.md) | The accounts' Merkle tree up to 0.6.0 | Superseded by [State layout](decisions/state/state-layout.md) |
 
 ### storage
 
 | Entry | Subject | Status |
 |---|---|---|
-| [Archive checks](decisions/storage/archive-checks.md) | Reading the archive back | Current |
-| [Archive](decisions/storage/archive.md) | Where pruned history is kept | Current |
+| [Archive checks](decisions/storage/archive-checks.md) | Reading the archive back | Partly superseded: the pace of the passes by [One fetcher](decisions/replication/one-fetcher.md) |
+| [Archive](decisions/storage/archive.md) | Where pruned history is kept | Current. [Two archive copies](decisions/storage/two-archive-copies.md) adds a second copy |
 | [Log writes](decisions/storage/log-writes.md) | How the log writes and syncs | Current |
 | [Pruning space](decisions/storage/pruning-space.md) | The disk space that pruning's copies need | Current |
 | [Two archive copies](decisions/storage/two-archive-copies.md) | Why one lost disk loses no history | Current |
@@ -226,8 +226,8 @@ A change that replaces a decision's mechanism updates its status.
 | [Audit](decisions/testing/audit.md) | A streaming check of a run that splits by shard | Current |
 | [CI time](decisions/testing/ci-time.md) | What made a run from a fresh clone slow | Current |
 | [Fuzzing](decisions/testing/fuzzing.md) | Fuzzing the decoders | Current |
-| [Load generator](decisions/testing/load-generator.md) | The generator's own cost | Current |
-| [Local clusters](decisions/testing/local-clusters.md) | Ports, child processes and genesis size | Current |
+| [Load generator](decisions/testing/load-generator.md) | The generator's own cost | Partly superseded: the tables of addresses and senders by [Test accounts on demand](decisions/testing/test-accounts-on-demand.md) |
+| [Local clusters](decisions/testing/local-clusters.md) | Ports, child processes and genesis size | Partly superseded: the cost of a genesis by [Test accounts on demand](decisions/testing/test-accounts-on-demand.md) |
 | [SDK in simulation](decisions/testing/sdk-in-simulation.md) | Running the real client code under simulated faults | Current |
 | [Simulation](decisions/testing/simulation.md) | A seeded run of a whole cluster | Current |
 | [Test accounts on demand](decisions/testing/test-accounts-on-demand.md) | Genesis and generators for a billion accounts | Current |
@@ -249,7 +249,7 @@ A change that replaces a decision's mechanism updates its status.
 | [The hottest shard, and a slow collator](measurements/hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |
 | [One machine, earlier releases](measurements/one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.4.0 |
 | [One-machine targets](measurements/one-machine-targets.md) | The isolation and CPU targets, met and missed |
-| [The rates of the payers, the feed and the relay](measurements/payer-and-feed-rates.md) |  |
+| [The rates of the payers, the feed and the relay](measurements/payer-and-feed-rates.md) | The Python and TypeScript payers, and each reader of the feed |
 | [Rated load](measurements/rated-load.md) | 150,000 payments/s on 150 validators |
 | [Release measurements](measurements/release-measurements.md) | Every single-machine workload on 0.5.0, and its comparison with three earlier releases |
 | [Scale-out](measurements/scale-out.md) | 2 million payments/s with committees |
@@ -518,7 +518,7 @@ A change that replaces a decision's mechanism updates its status.
 | storage | [core-5: a start deleted intact snapshots that it could not open](bugs/0.6.0/storage-unreadable-snapshot-deleted.md) |
 | sync | [cluster-1: concurrent catch-up congested a limited link](bugs/0.6.0/sync-congested-catch-up.md) |
 | sync | [downloads-1: a restarted collator left old payments undecided while a verifier was down](bugs/0.6.0/sync-endless-backfill.md) |
-| sync | [known-22: one provider's false batches spoil a snapshot download (open)](bugs/0.6.0/sync-false-batches-spoil-a-snapshot.md) |
+| sync | [known-22: one provider's false batches spoil a snapshot download](bugs/0.6.0/sync-false-batches-spoil-a-snapshot.md) |
 | sync | [known-22: one false floor kept a new disk unready](bugs/0.6.0/sync-false-floor-kept-a-disk-unready.md) |
 | sync | [ranges-1: the download window took latency for a low rate](bugs/0.6.0/sync-latency-taken-for-a-low-rate.md) |
 | sync | [downloads-2: below 4 Mbit/s, a catch-up downloaded everything three or four times](bugs/0.6.0/sync-repeated-downloads-on-a-slow-link.md) |

@@ -68,7 +68,7 @@ Each validator also forwards every overdue certificate to the leader, about 7 MB
 it is now [bounded](five-million.md#what-kept-the-leaders-late).
 
 At efb1e97, `rated_triple.toml` ran with 16 four-core validators, and four collators on each of 16 four-core machines: 450,000/s for 180 s, p99 1,401 ms, none refused and
-a clean audit. The 150 validators have not run again since 87cfe2d, because the round's machine time was spent.
+a clean audit. The 150 validators have not run again since 87cfe2d, because the budget of machine time was spent.
 
 ## Targets
 

@@ -1,5 +1,7 @@
 # The rates of the payers, the feed and the relay
 
+**Subject:** The Python and TypeScript payers, and each reader of the feed
+
 Measured during the development of 0.7.0.
 
 ## The Python and TypeScript payers

@@ -1,4 +1,4 @@
-# known-22: one provider's false batches spoil a snapshot download (open)
+# known-22: one provider's false batches spoil a snapshot download
 
 **Found by** the project's own [review](../../reviews/library-review.md).
 
@@ -15,4 +15,7 @@ No wrong state results, and the next download starts with another provider.
 | Compare with the owner's proposal | The owner may be Byzantine, and a joining member gets no proposals |
 | Let the header commit to the batches | It would work, but changes the block format, and the archive keeps payments without their batches |
 
-**Test,** expected to fail: `false_batches_of_one_provider_do_not_spoil_a_download`.
+**Test,** expected to fail in 0.6.0: `false_batches_of_one_provider_do_not_spoil_a_download`.
+
+**Fixed in 0.7.0** by [state sync](../../decisions/state/state-sync.md), which keeps only commit records during a download.
+The test is now `download_outlasts_the_pruning_of_blocks_that_have_false_batches_and_new_accounts`.

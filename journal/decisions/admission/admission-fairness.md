@@ -2,6 +2,8 @@
 
 **Subject:** Turns for clients, connections and senders; reserving funds
 
+**Status:** Current
+
 ## Problem
 
 Connections took turns, so 100 connections raised the others' median from 1.2 to 4.3 s. Admission counted only work, so

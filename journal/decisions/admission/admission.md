@@ -2,6 +2,8 @@
 
 **Subject:** One answer per submission, and the same one for a resend
 
+**Status:** Partly superseded: the queues by [One window](one-window.md), and the tracking of settlement by [Proved results](../clients/proved-results.md)
+
 ## Problem
 
 A collator has to give every submission one answer, give a resend the original result, and never

@@ -2,7 +2,7 @@
 
 **Subject:** Sharing a process's cores among its shards
 
-[One window](one-window.md) has since replaced these controllers.
+**Status:** Superseded by [One window](one-window.md)
 
 ## Problem
 

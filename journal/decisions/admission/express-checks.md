@@ -2,6 +2,8 @@
 
 **Subject:** How a short queue passes a backlog
 
+**Status:** Current
+
 ## Problem
 
 With 8 shards and 4 validators on four saturated cores, payments on another connection had a p99 of 2.0 to 2.3 s ([hard traffic](../../measurements/hard-traffic.md)). Blocks were final after 200 ms, which explains 1.4 s.

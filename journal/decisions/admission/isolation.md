@@ -2,6 +2,8 @@
 
 **Subject:** Keeping a hot shard's cost away from other payments
 
+**Status:** Partly superseded: speculation by [Building in pieces](../engine/building-in-pieces.md)
+
 ## Problem
 
 Beside a costly hot account or an overloaded shard, other payments' p99 rose by 11 to 27%, against a bar

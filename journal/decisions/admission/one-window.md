@@ -2,6 +2,8 @@
 
 **Subject:** One limit on a block's work, and one mempool
 
+**Status:** Partly superseded: the budget of a flooded shard by [The order of a verifier's jobs](../signatures/job-order.md)
+
 ## Problem
 
 Four controllers limited a block: a budget driven by certificate latency, a retry at a quarter of the size, a pause for signature

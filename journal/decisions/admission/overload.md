@@ -2,7 +2,7 @@
 
 **Subject:** The first controllers
 
-[One window](one-window.md) has since replaced these controllers.
+**Status:** Superseded by [One window](one-window.md)
 
 ## Problem
 

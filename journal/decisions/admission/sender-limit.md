@@ -2,6 +2,8 @@
 
 **Subject:** Why one sender can make 277,000 transfers/s
 
+**Status:** Current
+
 ## Problem
 
 One sender could make 83,333 transfers/s on any hardware, with cores idle. The mempool limited its declared work per tick to `max_account_work`, at 20 per transfer.

@@ -2,6 +2,8 @@
 
 **Subject:** What one request can cost
 
+**Status:** Partly superseded: the layout of absence proofs by [State layout](../state/state-layout.md)
+
 ## Problem
 
 The port's byte budget counted encoded requests and unsent response chunks. A review of 0.4.0 passed it in four ways, without any key:

@@ -2,6 +2,8 @@
 
 **Subject:** Pages that mark what they do not know
 
+**Status:** Current
+
 The pages of 0.4.0 loaded once, so a green "ok" outlived its shard and an error outlived its cause. They showed amounts without a unit,
 passed the gateway's errors through, and cut a block off after 500 messages.
 

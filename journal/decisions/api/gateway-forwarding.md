@@ -2,6 +2,8 @@
 
 **Subject:** How the gateway forwards payments and reads
 
+**Status:** Partly superseded: unverified routing by [Client trust](../clients/client-trust.md)
+
 Targets: one gateway core forwards 50,000 payments/s, and a read takes under 2 ms at p99 during `standard.toml`.
 The first is met. The second is not.
 

@@ -2,6 +2,8 @@
 
 **Subject:** Memory and connections of the API ports
 
+**Status:** Current
+
 ## Problem
 
 In 0.3.0 every limit was a count, and whoever came first kept it. One connection with unfinished 4 MiB messages took a

@@ -2,6 +2,8 @@
 
 **Subject:** Body limits, shared addresses and library defaults behind a load balancer
 
+**Status:** Current
+
 ## Problem
 
 Two scripts put a gateway behind nginx 1.22 with default settings.

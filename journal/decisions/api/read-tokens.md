@@ -2,6 +2,8 @@
 
 **Subject:** Private statements, and the leaks through forged payments
 
+**Status:** Current
+
 **Problem.** Without credentials, a study read a merchant's 397,090 entries, with counterparties and references.
 
 | Question | Choice | Rejected, and why |

@@ -2,6 +2,8 @@
 
 **Subject:** What independent wallets cost a gateway
 
+**Status:** Current
+
 ## Problem
 
 A single payment cost a gateway 172 to 265 µs, against 10 on a stream. A default gateway refused payments from 8,000/s with idle cores, and a

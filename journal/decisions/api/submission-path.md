@@ -2,6 +2,8 @@
 
 **Subject:** The cost of submissions and reads
 
+**Status:** Current
+
 ## Problem
 
 A collator spent about 14 µs per payment on gRPC, admission and answers, and every balance read asked a validator for the master height.

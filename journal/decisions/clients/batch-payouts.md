@@ -2,6 +2,8 @@
 
 **Subject:** Paying a file without paying anyone twice
 
+**Status:** Current
+
 A payout can be killed at any moment and rerun days later, when the collators have forgotten its ids.
 
 | Option | Verdict |

@@ -2,6 +2,8 @@
 
 **Subject:** What a client believed from a collator
 
+**Status:** Superseded by [Proved results](proved-results.md), except for the routing
+
 This describes releases up to 0.3.0. [Proved results](proved-results.md) replaced everything here but the routing.
 
 ## Problem

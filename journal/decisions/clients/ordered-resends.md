@@ -2,6 +2,8 @@
 
 **Subject:** Keeping a sender's order across a failover
 
+**Status:** Current
+
 ## Problem
 
 An owner accepted two payments of one sender with `allow_gaps`, and died. The new owner refused the first as congested and

@@ -2,6 +2,8 @@
 
 **Subject:** Evidence for every final answer
 
+**Status:** Current
+
 ## Problem
 
 In 0.3.0 an indexer confirmed a collator's unpaid results, and everything else was believed. A review found three ways

@@ -2,6 +2,8 @@
 
 **Subject:** Storing each payment before it is streamed, in Python and TypeScript
 
+**Status:** Current
+
 **Problem.** The Python client paid 110 to 370 per second, because each payment made up to four HTTP requests on new connections. A plain gRPC stream
 from Python did 13,000. Killing it and retrying an order paid twice. There was no TypeScript SDK.
 

@@ -2,6 +2,8 @@
 
 **Subject:** Concurrent payments of one account
 
+**Status:** Current
+
 ## Problem
 
 Every call read the same `next_sequence`. Of 20 concurrent payments, Python lost 19 as `superseded`, and Rust took 18 s.

@@ -2,6 +2,8 @@
 
 **Subject:** Old states, first use, and complete statements
 
+**Status:** Partly superseded: what `groups_hash` covers by [A flatter engine](../engine/flat-engine.md)
+
 ## Problem
 
 A review of 0.4.0 showed three true-looking wrong answers. With one collator replaying old proofs, 24 of 50 new clients returned a

@@ -2,6 +2,8 @@
 
 **Subject:** When a proposal is due, and the length of a term
 
+**Status:** Partly superseded: terms of 32 views by [Who leads, and for how long](leader-schedule.md)
+
 ## Problem
 
 A validator waited 1,000 ms after a finalization for the next proposal, and 800 ms for its finalization, each plus eight round trips. Across regions that was up to 2.8 s for a silent leader.

@@ -2,6 +2,8 @@
 
 **Subject:** Chain time that ignores steps of the wall clock
 
+**Status:** Current
+
 ## Problem
 
 In 0.3.0 every process read the wall clock. Three validators a day ahead for 8 s finalized a block a day ahead, and the chain

@@ -2,6 +2,8 @@
 
 **Subject:** Not starting chain time from a clock that the host knows to be unsynchronized
 
+**Status:** Current
+
 ## Problem
 
 After a power loss, a quorum can boot with equally slow clocks, start chain time there, and execute a payment after its expiry.

@@ -2,6 +2,8 @@
 
 **Subject:** Which votes are synced, and where
 
+**Status:** Current
+
 ## Problem
 
 Tick to final has 200 ms at p99, on a disk that every shard replica also syncs. Reading the Simplex

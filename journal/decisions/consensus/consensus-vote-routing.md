@@ -2,6 +2,8 @@
 
 **Subject:** Votes to the leader, and leader timeouts
 
+**Status:** Partly superseded: the timeouts by [Anchored timeouts](anchored-timeouts.md), the routes between sites by [Site collectors](site-collectors.md), and the inclusion duty by [Cumulative votes](cumulative-votes.md)
+
 ## Problem
 
 The library broadcasts every vote and certificate. With 150 validators on 150 machines, the design

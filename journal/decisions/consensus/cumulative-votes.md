@@ -2,6 +2,8 @@
 
 **Subject:** Tick votes in place of standalone certificates and the inclusion duty
 
+**Status:** Current
+
 ## Problem
 
 A block that was not final 400 ms after its tick got a certificate of its own. With 150 validators and 64 shards, that was 9,600 signed acknowledgements per tick, and then

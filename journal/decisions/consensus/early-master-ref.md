@@ -2,6 +2,8 @@
 
 **Subject:** Naming a master height before it is final
 
+**Status:** Current
+
 ## Problem
 
 A payment's p99 is about 1,200 ms plus the time from tick to finality, and 600 ms more once that time and the loading of slices exceed a tick. [Across five regions](../../measurements/where-the-time-goes-in-0.6.0.md),

@@ -2,6 +2,8 @@
 
 **Subject:** One view per leader, and which validators do not lead
 
+**Status:** Current
+
 ## Problem
 
 A leader kept its term for 32 views. It could omit a shard for that long, which needed the inclusion duty, and a distant one delayed every tick of its term.

@@ -2,6 +2,8 @@
 
 **Subject:** No conflicting vote after a lost disk
 
+**Status:** Partly superseded: the rule for a stall by [Restored quorum](../recovery/restored-quorum.md), and terms of several views by [Who leads, and for how long](leader-schedule.md)
+
 ## Problem
 
 A validator that returns with an empty or rolled-back disk has forgotten votes, and a rolled-back

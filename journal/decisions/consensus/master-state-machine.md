@@ -2,6 +2,8 @@
 
 **Subject:** The vote and follower paths without I/O
 
+**Status:** Current
+
 ## Problem
 
 The vote and follower paths of `rubicon-consensus` were tasks around a shared `Chain` and a shared `Validator`. Any of them could move the

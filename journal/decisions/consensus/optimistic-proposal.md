@@ -2,6 +2,8 @@
 
 **Subject:** How a leader proposes before the tick votes, although owners may withhold blocks
 
+**Status:** Current
+
 ## Problem
 
 A leader waits for a quorum's tick votes before it proposes. That is one wide-area hop, and it puts the verifiers' execution into [the cycle that must fit in a tick](leader-schedule.md#what-stood-in-the-way).

@@ -2,6 +2,8 @@
 
 **Subject:** Why no protocol stops a validator that was restored from a device image from voting twice
 
+**Status:** Rejected: no fix was adopted. [Witnesses](../recovery/witnesses.md) supply the evidence that validators lack
+
 **Found by** an independent model that read the project's history ([relaxed checks](../../reviews/relaxed-checks.md)).
 
 **How it shows.** A validator votes to finalize a view, is restored from an earlier image, and votes to nullify that view. No process that answers its recovery query has the first vote.

@@ -2,6 +2,8 @@
 
 **Subject:** Ed25519 lists or BLS aggregates
 
+**Status:** Superseded by [Tick votes](tick-votes.md) and [Cumulative votes](cumulative-votes.md). The two schemes now sign only failover votes
+
 These certificates now serve only blocks that are late to become final. [Tick votes](tick-votes.md) certify the others.
 
 ## Problem

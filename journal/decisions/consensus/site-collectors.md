@@ -2,6 +2,8 @@
 
 **Subject:** Assembling certificates in every site
 
+**Status:** Current. [Who leads, and for how long](leader-schedule.md) has since added the reports of lateness
+
 ## Problem
 
 Across five regions, a block took seven wide-area hops from its owner to finality, five of them to or from one leader. In the simulation, with the round trips of

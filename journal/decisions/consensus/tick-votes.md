@@ -2,6 +2,8 @@
 
 **Subject:** The path from a stored block to finality
 
+**Status:** Partly superseded: the certificates of late blocks by [Cumulative votes](cumulative-votes.md), and the routes between sites by [Site collectors](site-collectors.md)
+
 ## Problem
 
 With 150 four-core validators, a block had its certificate about 100 ms after the tick, but was final after 267 ms on a LAN,

@@ -2,6 +2,8 @@
 
 **Subject:** Deriving block size bounds from the application
 
+**Status:** Current
+
 ## Problem
 
 The check of block limits assumed the sizes of payments. By calculation, default limits allowed the escrow example a commit record of 90 MB,

@@ -2,6 +2,8 @@
 
 **Subject:** Running an executor other than payments
 
+**Status:** Current
+
 ## Problem
 
 `Executor` stopped at the engine. Payment types appeared in the replica, admission, the archive and the genesis tools,

@@ -2,6 +2,8 @@
 
 **Subject:** The cost of one build, against its roofline
 
+**Status:** Partly superseded: the execution loop by [A flatter engine](flat-engine.md), and the tree by [State layout](../state/state-layout.md)
+
 The roofline is about 1 µs per payment, debit and credit together, on one thread. Every replica pays it
 between the tick and its vote, so it is on the p99.
 

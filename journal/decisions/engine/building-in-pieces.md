@@ -2,6 +2,8 @@
 
 **Subject:** An order of messages that lets a block be built in pieces
 
+**Status:** Partly superseded: the tree's hashing by [A flatter engine](flat-engine.md). [Version boundary](../epochs/version-boundary.md) removed the order of version 1
+
 ## Problem
 
 A validator built all 64 blocks in one burst after the tick, so latency failed at 60% CPU. Most inputs had arrived

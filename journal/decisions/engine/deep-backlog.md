@@ -2,6 +2,8 @@
 
 **Subject:** Time and memory with 3 million queued messages
 
+**Status:** Current
+
 Build time, restart time and memory should be within 20% of those with 30,000 queued. Only the build
 time had been measured, in one process. The figures here come from
 `cargo run --release -p rubicon-bench --example deep_backlog -- SHAPE COUNT`, on 12 shared cores.

@@ -2,6 +2,8 @@
 
 **Subject:** What each change to the hot path gains
 
+**Status:** Current
+
 ## Problem
 
 At 1.2 million payments/s on four cores, a verifier has 3.3 µs for each, and signatures take over a third of that. A prototype without the planner ran everything else in 0.9 µs, against 2.5 in the product.

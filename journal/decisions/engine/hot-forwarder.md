@@ -2,6 +2,8 @@
 
 **Subject:** A hot account that forwards its credits
 
+**Status:** Current
+
 No workload could set a forwarding rule, so back-pressure through forwarders had run only in simulation.
 `[[forwarding]]` sets rules with signed payments before the load. Rules in the genesis would have needed
 another opening-state format, and would not work on a running chain.

@@ -2,6 +2,8 @@
 
 **Subject:** Executing a block as its inputs arrive
 
+**Status:** Partly superseded: the times of the flushes by [The order of a verifier's jobs](../signatures/job-order.md)
+
 ## Problem
 
 A validator built all 64 blocks in a burst after the tick. Latency failed at 60% CPU, and `peak.toml` had a tick to

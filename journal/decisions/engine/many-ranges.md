@@ -2,6 +2,8 @@
 
 **Subject:** More hot accounts than `max_open_ranges`
 
+**Status:** Current
+
 `warm_accounts.toml` opened no range, and I expected the default limit of 4,096 to be out of reach.
 
 ## Reaching the limit

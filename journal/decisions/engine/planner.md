@@ -2,6 +2,8 @@
 
 **Subject:** Open ranges, the per-account cap, group shape and back-pressure
 
+**Status:** Current
+
 One account can receive 40,000 credits per tick and, at 200 execution rounds, execute about 3,500.
 Everyone else must not notice, the account must stay busy, and its own delay must stay under 10 s.
 

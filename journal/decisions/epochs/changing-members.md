@@ -2,6 +2,8 @@
 
 **Subject:** Identity and addresses of joining processes, and replacing every member under load
 
+**Status:** Current
+
 ## Problem
 
 A process's id was its index in `topology.json`. The handshake, the gate, the replicas' peer tables and the SDK's collator list all read that file

@@ -2,6 +2,8 @@
 
 **Subject:** Epoch ids, and entering an epoch of a stopped chain
 
+**Status:** Current for a stopped chain. A running one uses [Live epochs](live-epochs.md)
+
 **Problem.** The chain id hashed the whole configuration, and every signature bound the chain id. Migration, recovery and later
 reconfiguration each need a new configuration on the same chain, and old signatures must still verify.
 

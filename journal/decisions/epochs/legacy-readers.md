@@ -2,6 +2,8 @@
 
 **Subject:** Why the old formats are frozen copies, and which live types still hold them
 
+**Status:** Current
+
 ## Problem
 
 After the [version boundary](version-boundary.md), three readers still need versions 1 to 4: the upgrade, the archive's readers, and the

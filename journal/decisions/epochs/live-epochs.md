@@ -2,6 +2,8 @@
 
 **Subject:** How consensus ends an epoch without a stop
 
+**Status:** Partly superseded: raising the protocol version by [Version boundary](version-boundary.md)
+
 ## Problem
 
 Only stopped validators could end an epoch, and every process then executed itself again, reloaded its snapshots and lost its mempool.

@@ -2,6 +2,8 @@
 
 **Subject:** Changing parameters without a stop
 
+**Status:** Current
+
 **Problem.** The fee and limits were fixed at genesis. Epochs existed, but a process enters one by executing itself again, which reloads
 every shard's state and empties its mempools. The target was no refused payment and no block interval above 1.2 s.
 

@@ -2,6 +2,8 @@
 
 **Subject:** Agreeing on where epoch 1 starts
 
+**Status:** Superseded by [Version boundary](version-boundary.md)
+
 ## Problem
 
 A killed 0.3.0 chain has unequal tips. A validator syncs a notarization before its finalize vote, but not the final block

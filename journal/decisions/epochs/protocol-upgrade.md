@@ -2,6 +2,8 @@
 
 **Subject:** Activating version 3, and refusing a downgrade
 
+**Status:** Superseded by [Version boundary](version-boundary.md)
+
 A chain in version 2 needs an approved epoch start to reach version 3, and that start must drop no final block.
 
 | Option | Outcome |

@@ -2,6 +2,8 @@
 
 **Subject:** The archive, checkpoints and retired keys
 
+**Status:** Current
+
 Until members could change, every new epoch was a recovery or an upgrade, and readers assumed that it had dropped blocks. An archiver rewound its marker,
 opened new streams and took a snapshot of every shard. The SDK proved every pending debit again. Replicas ignored acknowledgements of another epoch.
 Replacing 150 validators takes at least four epochs, and a redraw may happen daily.

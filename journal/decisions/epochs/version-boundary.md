@@ -2,6 +2,8 @@
 
 **Subject:** Converting any earlier chain to version 5, so that no live process reads an old block
 
+**Status:** Current
+
 ## Problem
 
 Up to 0.6.0 an upgrade appended an epoch start to the old log, and the chain went on reading its old blocks. So every live process decoded old

@@ -2,6 +2,8 @@
 
 **Subject:** Entries derived from verified exports, cursors that survive recoveries, and the relay
 
+**Status:** Current
+
 **Problem.** A subscription covered one account, and the 1,025th got HTTP 429. The only stream of everything was the per-shard export, whose credits lack the reference.
 Back ends need the entries of up to a million accounts, as webhooks or rows, verified against final headers. The index must shrink from 319 to 200 bytes per payment, so the feed may add no row.
 

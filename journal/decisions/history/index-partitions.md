@@ -2,6 +2,8 @@
 
 **Subject:** Damage costs one day of the index; 193 bytes per payment; parallel builds
 
+**Status:** Current
+
 ## Problem
 
 The index was one database. One damaged file, or any recovery, rebuilt all of it, at about 400,000 payments/s. For a year at 150,000/s that is at least seven months.

@@ -2,6 +2,8 @@
 
 **Subject:** The indexer as a cache of the archive
 
+**Status:** Partly superseded: the single database, its rows and its retention by [Index partitions](index-partitions.md)
+
 In 0.3.0 the indexer held the only copy of old history, and reviews found five ways to lose it. One collator could force a
 permanent gap. 140 export clients locked it out. One flipped bit, or a power loss, made fjall's journal unreadable. A new
 indexer got only what the collators still had. Besides, an idle chain of 4 shards grew it by 700 MB a day, and receipts from

@@ -2,6 +2,8 @@
 
 **Subject:** The first indexer's database
 
+**Status:** Superseded by [Indexer cache](indexer-cache.md)
+
 This entry describes versions 0.1.0 to 0.3.0. [The indexer as a cache](indexer-cache.md) replaced its gaps, its journal and its schema.
 
 The indexer must keep every block at 150,000 payments/s, and find payments by id and entries by account.

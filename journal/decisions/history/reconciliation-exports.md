@@ -2,6 +2,8 @@
 
 **Subject:** Exports for analysis, from the archive
 
+**Status:** Current
+
 ## Parquet from the archive
 
 The indexer's tracer read its inputs from `History`, which needs the peer network and retries without limit. An export must work

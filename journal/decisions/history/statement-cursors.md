@@ -2,6 +2,8 @@
 
 **Subject:** Cursors across recoveries
 
+**Status:** Current
+
 ## Problem
 
 A cursor was a height and an ordinal, and a recovery reuses heights. In a review's drill a follower kept 12 undone credits and never received

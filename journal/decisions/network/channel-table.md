@@ -2,6 +2,8 @@
 
 **Subject:** Limits for every peer message
 
+**Status:** Current
+
 ## Problem
 
 A review of 0.4.0 stopped finality with 10 MB/s of invalid consensus certificates from one validator, and stalled a BLS

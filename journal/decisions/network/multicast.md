@@ -2,6 +2,8 @@
 
 **Subject:** A relay tree or an erasure code
 
+**Status:** Partly superseded: the groups and the choice of relays by [Relays and sites](relays-and-sites.md), and of providers by [One fetcher](../replication/one-fetcher.md)
+
 ## Problem
 
 A collator sends each batch (10 KB to 1 MB, about five per tick) and each proposal to 150 verifiers,

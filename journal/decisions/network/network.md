@@ -2,6 +2,8 @@
 
 **Subject:** The peer transport
 
+**Status:** Current
+
 ## Problem
 
 A cluster has up to 1,000 processes, some on one-core machines where a packet costs 0.1 ms and a

@@ -2,6 +2,8 @@
 
 **Subject:** Groups within sites, even relay load, and fetching from nearby peers
 
+**Status:** Current
+
 ## Problem
 
 The [relay tree](multicast.md) grouped recipients by id, so in five regions nearly every copy crossed between two of them. On 150 real machines the busiest

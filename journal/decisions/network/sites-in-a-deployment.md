@@ -2,6 +2,8 @@
 
 **Subject:** Where labels are stored, and how placement and redraws use them
 
+**Status:** Current
+
 ## Problem
 
 When one of five regions was cut off, every shard stopped for 5 to 11 s. Nothing kept a shard's two collators, or a third of a committee, out of one region, and no command said

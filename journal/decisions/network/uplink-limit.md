@@ -2,6 +2,8 @@
 
 **Subject:** Sending at the rate of an owner's own link
 
+**Status:** Current
+
 ## Problem
 
 An owner learned that its link was full only from late votes, after a whole block. One block of a sudden load could occupy the link for longer than a term, so the

@@ -2,6 +2,8 @@
 
 **Subject:** A plain part, tagged extensions and named counters
 
+**Status:** Partly superseded: the ids of counters by [Holds, grants and controls](delegated-actions.md)
+
 ## Problem
 
 An account was one struct with a flag per optional field, and all eight flags were used. The state stored that struct, and each application

@@ -2,6 +2,8 @@
 
 **Subject:** Replacing an account's keys; m of n
 
+**Status:** Partly superseded: a key change's sequence number by [Key sequence](key-sequence.md)
+
 A leaked key could not be replaced, because the address was the key. Signatures must still be verified without state.
 So a payment carries its signers, and execution authorizes them. [Issuance](issuance.md) has the cost.
 

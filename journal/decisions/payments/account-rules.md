@@ -2,6 +2,8 @@
 
 **Subject:** Rules against stranded money and free state
 
+**Status:** Partly superseded: a credit opens no account off the curve ([The cost of opening an account](opening-accounts.md)), and 20 million accounts per shard are free ([Saving a large state](../state/saved-states.md))
+
 ## Sequence jumps
 
 A payment with `allow_gaps` and sequence 2^64 - 2 settled, and its account could never pay again.

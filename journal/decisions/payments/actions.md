@@ -2,6 +2,8 @@
 
 **Subject:** One module per action, and one derivation of amounts
 
+**Status:** Current
+
 ## Problem
 
 A design review counted about 30 files for one new action, and found that the compiler missed several. Once validation admitted a new tag,

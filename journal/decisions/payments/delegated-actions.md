@@ -2,6 +2,8 @@
 
 **Subject:** Ids without tombstones, who pays for what, and funds across counters
 
+**Status:** Current
+
 ## Problem
 
 Release 0.6.0 could only push money. A pre-signed payment reserved nothing, a biller needed the customer's full key, and an issuer could not obey a court order.

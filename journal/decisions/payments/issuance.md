@@ -2,6 +2,8 @@
 
 **Subject:** Minting, burning and collecting fees
 
+**Status:** Current
+
 An integrator's trial found that money could neither enter nor leave the chain, that fees vanished, and that `1,500.00` in a
 payout file paid 1,500 smallest units. The alternatives below were reasoned through, not built.
 

@@ -2,6 +2,8 @@
 
 **Subject:** A separate counter for key changes
 
+**Status:** Current. [Account extensions and named counters](account-extensions.md) generalizes it
+
 ## Problem
 
 While a leaked key sent 20 payments per second, `set-keys` lost every race for the next sequence number, for 60 s.

@@ -2,6 +2,8 @@
 
 **Subject:** A signed maximum fee, and a reserve for forwarding accounts
 
+**Status:** Current
+
 ## Problem
 
 A payment of 1,000 was signed at fee 1. After `reconfigure --fee 999000` it failed, paid nobody, and was charged 999,000.

@@ -2,6 +2,8 @@
 
 **Subject:** A Jacobi symbol for new addresses, and their work
 
+**Status:** Current
+
 ## Problem
 
 Under all-new recipients, about 70% of a verifier's CPU went into decompressing addresses: a credit opens an account only if its address is a curve point.

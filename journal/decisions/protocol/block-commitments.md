@@ -2,6 +2,8 @@
 
 **Subject:** What a header commits to
 
+**Status:** Partly superseded: the proof of absence by [State layout](../state/state-layout.md)
+
 ## Problem
 
 In 0.3.0 a client could prove only that an id had an outcome code. It could not prove `superseded`, `expired`, a fee, a

@@ -2,6 +2,8 @@
 
 **Subject:** Shorter batches and slices
 
+**Status:** Partly superseded: the recipients and numbers of a batch by [Recipients by index](recipient-indexes.md)
+
 ## Problem
 
 On the test machines a received byte costs a validator about 21 ns, and on one machine the disk is the first limit. Per payment

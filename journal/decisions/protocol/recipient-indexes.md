@@ -2,6 +2,8 @@
 
 **Subject:** Fewer bytes to a verifier of all shards
 
+**Status:** Current
+
 ## Problem
 
 A verifier received 107 bytes per payment: 64 of signature, 8 of hints, 26 of recipient and 9.5 of other fields. At 1.2 million payments/s that is 128 MB/s each way,

@@ -2,6 +2,8 @@
 
 **Subject:** Showing that a new tip descends from the known one
 
+**Status:** Current
+
 ## Problem
 
 With three of four validators restored from a 20 s old copy, the intact validator joined their fork. A process more than 8 blocks

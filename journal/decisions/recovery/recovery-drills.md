@@ -2,6 +2,8 @@
 
 **Subject:** Why a drill's epoch start cannot undo the live chain
 
+**Status:** Current
+
 ## Problem
 
 A drill runs `recover resume` on a copy of the chain, so a quorum's keys sign a real epoch start. In 0.6.0 every process took any such start

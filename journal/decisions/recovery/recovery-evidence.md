@@ -2,6 +2,8 @@
 
 **Subject:** What a recovery accepts as proof that nothing was lost
 
+**Status:** Current
+
 A drill moved the archive directory away, and `recover resume` undid an archived payment while it reported no loss. A missing
 directory, an empty one, a damaged progress marker and a truncated object all read as "no blocks". Each is now an error.
 `--no-archive` alone would have made one bad object cost the whole archive, so `--skip-damaged-objects` reads the rest.

@@ -2,6 +2,8 @@
 
 **Subject:** Why a recovery replaces every store
 
+**Status:** Current
+
 **Problem.** After a quorum was restored from backups, or a shard lost every replica, nodes hold different branches and lengths of the
 chain. Some may be ahead of the block from which it can continue. Replicas cannot undo a final block.
 

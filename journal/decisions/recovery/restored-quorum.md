@@ -2,6 +2,8 @@
 
 **Subject:** Validators that return from backups
 
+**Status:** Current
+
 ## Problem
 
 The survey of 0.3.0 counted any responder. Three restored or wiped validators of four confirmed each other and forked the chain.

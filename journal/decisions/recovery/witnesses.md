@@ -2,6 +2,8 @@
 
 **Subject:** Recognizing a stale quorum from chain evidence
 
+**Status:** Current
+
 ## Problem
 
 Version 0.4.0 recognized restored validators only by inodes and timestamps. Operator drills showed both kinds of error.

@@ -2,6 +2,8 @@
 
 **Subject:** Keeping a returning validator's cost away from live blocks
 
+**Status:** Partly superseded: the hedge delays by [One fetcher](one-fetcher.md)
+
 ## Problem
 
 In version 0.4.0, three of ten validators returning in `workloads/catch_up.toml` made the chain refuse 31% of its payments, with a worst

@@ -2,6 +2,8 @@
 
 **Subject:** One hedging rule and one download window; the pace of the archive's check
 
+**Status:** Current
+
 ## Problem
 
 A replica had six hedge delays: 150 ms for batches and slices, 400 for blocks, 550 for a probe, 700 for master blocks, 2,000 for archivers, and 1.1 s plus 2.5 ms per account for snapshots, which is 11 hours at 16 million.

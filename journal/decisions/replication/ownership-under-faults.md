@@ -2,6 +2,8 @@
 
 **Subject:** Faulty standbys and leaders, and slow verifiers
 
+**Status:** Partly superseded: the inclusion duty, and failover without votes, by [Cumulative votes](../consensus/cumulative-votes.md)
+
 ## A standby that keeps the shard
 
 No statement acted on a late shard, and "late" came from the owner's own `chain_time_ms`. A standby that backdated

@@ -2,6 +2,8 @@
 
 **Subject:** How a shard's replicas exchange and keep data
 
+**Status:** Partly superseded: settlement by [Proved results](../clients/proved-results.md), and snapshot downloads by [State sync](../state/state-sync.md)
+
 The starting design left four things open, or had answers that would have needed a second mechanism each. These were
 decided by reasoning before any code ran; only the figures marked as measured are measurements.
 

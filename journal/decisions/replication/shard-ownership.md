@@ -2,6 +2,8 @@
 
 **Subject:** When a shard changes its owner
 
+**Status:** Partly superseded: a shard now fails over only on votes ([Ownership under faults](ownership-under-faults.md), [Cumulative votes](../consensus/cumulative-votes.md))
+
 ## Problem
 
 A shard must finalize a standby's block within 2.5 s of its owner's death. But each change drops the owner's pool and

@@ -2,6 +2,8 @@
 
 **Subject:** The cost of fresh pages
 
+**Status:** Current
+
 ## Problem
 
 The kernel's page zeroing was the largest single symbol outside the signatures: 2 to 6 µs per payment in

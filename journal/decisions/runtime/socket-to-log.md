@@ -2,6 +2,8 @@
 
 **Subject:** A verifier's costs outside the engine, and why its cores seem idle
 
+**Status:** Current
+
 ## Problem
 
 150 validators saturated at 890,000 payments/s, while the median one had 0.54 of its four cores idle, and voted 75 ms after it had the sealed blocks. The target is 1.2 million.

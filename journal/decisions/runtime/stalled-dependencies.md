@@ -2,6 +2,8 @@
 
 **Subject:** Each call that can wait on a disk, a name server or an output, and its bound
 
+**Status:** Current
+
 ## Problem
 
 The fault model's tests kill, pause and cut off whole processes. A dependency that neither answers nor fails was untested, and black-box runs of 0.6.0 showed:

@@ -2,6 +2,8 @@
 
 **Subject:** Pools, priorities and wake-ups
 
+**Status:** Partly superseded: the order of jobs, and where batches are decoded, by [The order of a verifier's jobs](../signatures/job-order.md)
+
 ## Problem
 
 With every core busy, a master block took 200-400 ms to finalize, against 16 ms otherwise, while log

@@ -2,6 +2,8 @@
 
 **Subject:** Time types, the configuration in force, and which duplicates were merged
 
+**Status:** Partly superseded: the five restore loops by [Saving a large state](../state/saved-states.md), and rules by version by [Version boundary](../epochs/version-boundary.md)
+
 A review of 0.4.0 listed duplicated mechanisms, and two kinds of mistake that compiled: mixing the clocks, and reading a stale fee.
 
 ## Time types

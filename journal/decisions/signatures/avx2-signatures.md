@@ -2,7 +2,7 @@
 
 **Subject:** The first kernel
 
-[One kernel for AVX2 and AVX-512](signature-kernel.md) has since replaced this one.
+**Status:** Superseded by [Signature kernel](signature-kernel.md)
 
 ## Problem
 

@@ -2,6 +2,8 @@
 
 **Subject:** The AVX2 kernel's multiplication
 
+**Status:** Current
+
 ## Problem
 
 Half of the test machines are Zen 3, without AVX-512. Twenty of them saturated at 416,000 payments/s, with 49% of all cycles in the AVX2 [kernel](signature-windows.md).

@@ -2,6 +2,8 @@
 
 **Subject:** Why validators saturated while idle
 
+**Status:** Current
+
 ## Problem
 
 Validators saturated while 14% idle, and held their latency only up to 68% busy. On 20 Zen 3 validators at saturation, the median one had built its blocks 94 ms after the tick,

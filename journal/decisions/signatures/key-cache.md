@@ -2,6 +2,8 @@
 
 **Subject:** Cached square roots, and three searches removed
 
+**Status:** Current for the cache of square roots. The filter per undo log is gone
+
 ## Problem
 
 A profile of 0.4.0 under `peak_500k.toml` on a 32-core Zen 4, which settled 343,000/s, was flat apart from signatures:

@@ -2,6 +2,8 @@
 
 **Subject:** Cached keys in the library's batch equation
 
+**Status:** Current
+
 ## Problem
 
 `peak.toml` at 0.6 of its duration, in turn on a 32-core Zen 3 without AVX-512 that ran nothing else. 4d321dca has the columnar state, [FMA products](float-multiplication.md),

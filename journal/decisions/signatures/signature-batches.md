@@ -2,6 +2,8 @@
 
 **Subject:** The size and timing of signature checks
 
+**Status:** Superseded by [Signature jobs and forgeries](signature-jobs.md) and [The order of a verifier's jobs](job-order.md)
+
 ## Problem
 
 Signatures were 32 of 71 µs of server CPU per payment in `standard.toml`. Each shard flushed four equal

@@ -2,6 +2,8 @@
 
 **Subject:** Job sizes, forging owners, and forgeries from clients
 
+**Status:** Current
+
 ## Problem
 
 The [new kernel](signature-windows.md) needs jobs of thousands, but a job started at 1,024 waiting payments. One invalid batch made its whole job run in the library, and then again batch by batch.

@@ -2,6 +2,8 @@
 
 **Subject:** One kernel for AVX2 and AVX-512
 
+**Status:** Partly superseded: windows, weights and hints by [Signature windows, weights and hints](signature-windows.md), and the AVX2 limbs by [Field products by FMA](float-multiplication.md)
+
 ## Problem
 
 Signatures were half of a validator's time. The library took about 4 µs with AVX-512, and

@@ -2,6 +2,8 @@
 
 **Subject:** Wide windows, 64-bit weights, hints, and cold keys
 
+**Status:** Partly superseded: the filling of buckets by [Buckets sorted by length](sorted-buckets.md)
+
 ## Problem
 
 Signatures were 2.2 to 2.6 of a verifier's 5.45 µs per payment with AVX-512, and 72% of its samples with AVX2. The [kernel](signature-kernel.md) gained

@@ -2,6 +2,8 @@
 
 **Subject:** One bucket per lane, and what bounds the kernel
 
+**Status:** Current
+
 ## Problem
 
 Signatures were 35% to 39% of a saturated verifier's samples with AVX-512, and 48% with AVX2. Each addition of the [kernel](signature-windows.md) loaded and stored eight buckets:

@@ -2,6 +2,8 @@
 
 **Subject:** QMDB costs three to four times the budget
 
+**Status:** Rejected in favor of [State layout](state-layout.md)
+
 ## Problem
 
 A billion accounts do not fit today's layout. Before we built another, we asked whether a library's authenticated store could hold them within the CPU budget:

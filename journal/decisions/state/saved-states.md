@@ -2,6 +2,8 @@
 
 **Subject:** Change files, the address file, and chunks in the archive
 
+**Status:** Current
+
 **Problem.** Each pruning rewrote every account of every shard. With 16 million accounts in a shard, 0.6.0 wrote 1,130 bytes of snapshot per payment, against 122 to 133 of log.
 A round of snapshots took 19 s, during which the log passed its budget, and a restart took 22 s. Five loops restored a state, each with a tree update per block.
 

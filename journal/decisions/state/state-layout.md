@@ -2,6 +2,8 @@
 
 **Subject:** Columns and a committed index, in 30 bytes per account
 
+**Status:** Current
+
 ## Problem
 
 In 0.6.0 an account took 166 to 195 bytes of memory, so a billion needed 166 GB in each verifier. A restart rebuilt the index and the tree by random

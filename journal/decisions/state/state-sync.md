@@ -2,6 +2,8 @@
 
 **Subject:** Verified chunks from several peers, and catching up by commit records
 
+**Status:** Current
+
 ## Problem
 
 A provider encoded the whole state into one buffer. The receiver fetched 2 MiB per round trip from that one peer, and verified it at the end. Meanwhile it logged every new block with unverified batches, so one false batch spoiled the download.

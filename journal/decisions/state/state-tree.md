@@ -2,6 +2,8 @@
 
 **Subject:** The accounts' Merkle tree up to 0.6.0
 
+**Status:** Superseded by [State layout](state-layout.md)
+
 This was the layout up to 0.6.0, which has the example below. [Columns](state-layout.md) replaced it.
 
 A block changes about 4,800 of 78,000 accounts, and must have a new Merkle root within its budget of

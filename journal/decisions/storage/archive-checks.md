@@ -2,6 +2,8 @@
 
 **Subject:** Reading the archive back
 
+**Status:** Partly superseded: the pace of the passes by [One fetcher](../replication/one-fetcher.md)
+
 ## Problem
 
 A review moved the archive away under a running archiver, at master height 350. The archiver went on at 351, wrote a marker that claimed

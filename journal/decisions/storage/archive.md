@@ -2,6 +2,8 @@
 
 **Subject:** Where pruned history is kept
 
+**Status:** Current. [Two archive copies](two-archive-copies.md) adds a second copy
+
 ## Problem
 
 In 0.3.0 the indexer held the only copy of pruned history. It read through the collators' public export calls, so 140 followers

@@ -2,6 +2,8 @@
 
 **Subject:** How the log writes and syncs
 
+**Status:** Current
+
 ## Problem
 
 The commit sync is on the path from the tick to finality, which has 300 ms. On one machine, 68

@@ -2,6 +2,8 @@
 
 **Subject:** The disk space that pruning's copies need
 
+**Status:** Current
+
 ## Problem
 
 Two fault tests had been relaxed until they passed. At their original sizes, a verifier with a 512 KiB budget on a 1 MiB disk failed with `no storage space`,

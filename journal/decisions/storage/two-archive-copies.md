@@ -2,6 +2,8 @@
 
 **Subject:** Why one lost disk loses no history
 
+**Status:** Current
+
 ## Problem
 
 Replicas prune a block once the archive has it, and the default archive was one directory. With four hosts, `genesis` put it beside the indexer,

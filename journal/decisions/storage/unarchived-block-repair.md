@@ -2,6 +2,8 @@
 
 **Subject:** Copying unarchived blocks to a new disk
 
+**Status:** Current
+
 With the archiver stopped, replacing each validator's disk in turn lost history in 4 of 5 tries. A verifier synced from a snapshot and reported
 ready, and nothing ever filled the gap below that snapshot.
 

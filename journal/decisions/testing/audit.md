@@ -2,6 +2,8 @@
 
 **Subject:** A streaming check of a run that splits by shard
 
+**Status:** Current
+
 ## Problem
 
 A 20-minute run at 300,000 payments/s has 360 million payments. The audit must decide exactly-once

@@ -2,6 +2,8 @@
 
 **Subject:** What made a run from a fresh clone slow
 
+**Status:** Current
+
 `.ci/run` took 18 minutes from a fresh clone on 32 cores, against a goal of 15. The figures below come from a machine that other work kept at a
 load of 50 to 270, so they compare options and do not predict an idle run.
 

@@ -2,6 +2,8 @@
 
 **Subject:** Fuzzing the decoders
 
+**Status:** Current
+
 Random bytes rarely pass a length prefix or a hash, so the seeds come from a simulated chain. `commit_record` recomputes the hashes that a
 faulty peer could, and `archive_object` also takes content without its checksum. Log checksums are not recomputed, so `store_file` tests
 the scan for damage, and not a forged index.

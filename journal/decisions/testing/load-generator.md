@@ -2,6 +2,8 @@
 
 **Subject:** The generator's own cost
 
+**Status:** Partly superseded: the tables of addresses and senders by [Test accounts on demand](test-accounts-on-demand.md)
+
 ## Problem
 
 The generator shares the machine with the servers at 300,000 payments/s, and a 50-million-account

@@ -2,6 +2,8 @@
 
 **Subject:** Ports, child processes and genesis size
 
+**Status:** Partly superseded: the cost of a genesis by [Test accounts on demand](test-accounts-on-demand.md)
+
 ## Ports of a local cluster
 
 Several devnets, benchmarks and tests run on one machine, with up to 500 ports each, and a killed process must

@@ -2,6 +2,8 @@
 
 **Subject:** Running the real client code under simulated faults
 
+**Status:** Current
+
 ## Problem
 
 The simulation's clients had their own resend loop and their own derivation of results, and checked Merkle paths but no

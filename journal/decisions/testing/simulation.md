@@ -2,6 +2,8 @@
 
 **Subject:** A seeded run of a whole cluster
 
+**Status:** Current
+
 ## Problem
 
 The promises must hold under overlapping faults that real test runs reach too rarely, and a failure

@@ -2,6 +2,8 @@
 
 **Subject:** Genesis and generators for a billion accounts
 
+**Status:** Current
+
 ## Problem
 
 Each generator held every account's address and index, which is 36 GB for a billion. Genesis built all of its shards at once. And an equal share of 2^62 among a billion accounts

@@ -2,6 +2,8 @@
 
 **Subject:** How servers and the bench find the slow step of a tick
 
+**Status:** Current
+
 ## Problem
 
 The first table of where a tick's time goes needed a sampler on each machine, and a script that guessed each sample's tick from the differences of cumulative histograms.
