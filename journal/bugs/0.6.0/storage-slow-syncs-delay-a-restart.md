@@ -14,4 +14,4 @@ failed terms in a row, and each finalization reset that count. After a nullifica
 **Open.** The same test now takes up to 7.4 s. A restart needs a nullification, the first block of the new term, a shard block and its master block: six syncs in sequence, of which each can queue behind another.
 A returning validator whose log is behind must also give up its next term. Applying the extension to every proposal was tried, and made a restart with an abstaining leader 3 s slower.
 
-**Tests.** `slow_syncs_on_every_disk_end_no_term`. `blocks_resume_within_five_seconds_with_slow_syncs` is expected to fail.
+**Tests.** `slow_syncs_on_every_disk_fail_no_view`. `blocks_resume_within_five_seconds_with_slow_syncs` is expected to fail.
