@@ -3,7 +3,7 @@
 **Subject:** Sites, delegated actions, saved states, the upgrade and the feed, checked from outside
 
 **Problem.** Version 5 adds sites, rotating leaders, delegated actions, change files, an upgrade and the feed. Only their authors had tested them.
-This check recorded what clients sent and received while processes failed, and compared that with the [promises](../../docs/internals/architecture.md#promises), using [`checks/`](../../checks/README.md).
+This check recorded what clients sent and received while processes failed, and compared that with the [promises](../../docs/concepts/promises.md), using [`checks/`](../../checks/README.md).
 It ran on one machine of 32 cores with a load average of 50 to 170, on several commits before the release. It did not run on the released commit.
 
 ## Promises

@@ -55,3 +55,42 @@ The leader was not in the lost site in these runs, so the gaps are those of the 
 The wrong guess was that a lost site would make short terms costly throughout: a suspected leader's view is nullified in the idle part of the tick, so no schedule that excludes it is needed.
 
 What one view would buy is that a leader omits a shard for one block only (known-22), which would let the inclusion duty go. It needs slow validators to decline to lead first.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A proposal is *due* when an honest leader would make it: once the validator has voted for three quarters of a tick's blocks, and at the latest 750 ms after
+the previous proposal arrived. It is not due before its view has begun, and a finalization of its parent restarts the timeout. These times follow load and distance at once, and no leader can move them. A validator
+votes to nullify the view on these timeouts:
+
+| Waiting for | Timeout |
+|---|---|
+| A proposal | 250 ms and two round trips after it is due |
+| Its notarization | 450 ms and four round trips after it was due, or after its arrival if that was earlier |
+| A proposal from a suspected leader | 30 ms |
+| Anything, after an invalid proposal or the leader's own nullify vote | 0 |
+
+- A validator that has voted to nullify a view still notarizes its proposal, but never votes to finalize it. A later block then makes it final.
+- The *round trip* is the one that completes a quorum of the probed validators, and adds at most 3 s. It rises at once and decays slowly. A connection's first probe does not count,
+  because it includes the handshake.
+- The 250 and 450 ms are added once more for every four failed views, up to fourfold, or twofold while blocks still become final. A finalization cancels two failed views, so Byzantine leaders cannot raise them for long.
+  They also double while a failure leaves less than a fifteenth of the validators beyond a quorum, because one early nullify vote can then prevent a finalization.
+- A leader waits for the tick, unless shard blocks in its parent are still not final after 150 ms and a round trip. It counts from a block's arrival if that block is dated ahead.
+
+A leader is suspected if its connection failed (at round trips up to 500 ms), or if it missed a probe: each validator probes the current leader and the next five twice a
+second. A probe times out after 400 ms and two round trips. While a quorum needs a peer that does, the timeout doubles, up to 3.4 s, and if all do,
+nobody is suspected for it. Nullify votes go to the next three leaders, preferring unsuspected ones, and to one in each other site, every 200 ms and two round trips.
+The fifth attempt and then every tenth go to all validators. A peer that is further ahead replies with its certificates. A validator fetches any earlier ones that it lacks, with a timeout of 1 s,
+and at most 64 per second from each peer.
+
+Probes do not measure a slow disk, so a *disk allowance* replaces the round trips if it is longer:
+
+| Observation | Allowance |
+|---|---|
+| One of the validator's own last four syncs took 100 ms or more | Three times that, up to 3 s |
+| All four did | Three times the shortest, up to 2 minutes |
+| Three failed views in a row each took 500 ms or more from its own vote | Six times the shortest, up to 2 minutes. It halves with each fast finalization, and is reset when the probes of a needed peer time out |
+
+It also applies to a proposal's age. It does not apply to a suspected leader, or once the reachable validators that have not voted to nullify are no quorum.
+A shard's owner waits for its quorum at least as long as the last master block took to become final.

@@ -75,3 +75,12 @@ comparable with the fixed-timeout run, which had 1,000 payments/s and a higher l
 | Leader paused | 1,248 ms after the start |
 | 49 validators killed | 764 ms after the start |
 | All 154 processes killed | 2,912 ms after the restart began |
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+- A shard that stops or is slow delays the others by up to 85 ms: 25 ms at the verifiers and 20 to 60 ms at the leader. Across sites, the leader can wait a third of a round trip instead,
+  and an optimistic block that only a distant quorum has received adds as much to the notarization. An owner that gives
+  each validator a different block adds 33 bytes per vote to the master block. With 150 validators, three such owners push
+  the proposal onto relays, which costs every shard one hop.

@@ -81,3 +81,19 @@ A leader no longer waits for a shard that has missed a tick, unless its owner ha
 
 **Open.** A needed verifier behind a link of three times its traffic still stalls its shard: without its consensus vote no master block comes, so timeouts do not shrink the window.
 A verifier that has missed a proposal ignores its resend once it holds the child's, which costs that shard one omission timeout if a report was false.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+If a block is not final 400 ms after its tick, each validator that has its header sends the owner a *support report*: a bitmap of the validators whose votes list the block,
+and the time by which a quorum had stored it. It reports again every 200 ms while that set grows, and at once when it is a quorum.
+
+Reports are not signed, so a late tick needs no more signatures or checks than a timely one. The owner uses their union to seal the next block, to choose the recipients
+of its resends, and for its window. It takes them only from validators to which it has sent the header. A false report can waste that shard's work, but no more:
+
+- A block is `produced` only once it is final.
+- Until then, its proposal goes to every verifier again after 1,150 and 1,750 ms.
+- The owner gives up a block with a reported quorum once master blocks have omitted it for 1.2 s.
+
+A leader may omit any block. The next leader then includes it, and the shard moves only on its verifiers' votes.

@@ -47,3 +47,14 @@ These blocks are nearly empty; real ones add their execution to every figure.
   With 10 or 16 shards a longer wait changed nothing, since three quarters of them already include a distant site.
 - Announcing the expected height with the last draft would let verifiers execute the credits before the sealed proposal arrives. It needs a budget for messages that the owner has not seen. Not built.
 - At 56% to 80% of the simulated capacity, the `decay` limit bound 9 to 46 blocks after the loss of a site, nearly all within 12 s of the first. The lasting decay of the full-size run did not appear there, but did [on real machines](../../measurements/twenty-validators-on-five-sites.md).
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+Where finality takes about a tick, the last tick's credits would miss the next block. So at the tick, an owner also names each further height whose slices it
+expects within 250 ms, before or after. It expects them at the arrival of that height's master proposal, plus the median of the last five such delays.
+It does not wait for a proposal with at most an eighth of the shards, or one straggler would delay all. Replicas execute the
+payments at once, and the queue once the height is final. The window does not count that wait against the block, and the verifiers then have two ticks for their votes.
+
+If the slices are still missing a tick after their finality, the owner gives up the block, and names only complete heights until they arrive.

@@ -106,3 +106,23 @@ Without Virginia those four hops take 435 to 520 ms, which leaves 80 to 165 ms f
 | Two thirds of one, and 50 ms at the voters | Not run | 2,656 |
 | Naming a height at most 120 ms early | 2,114 | 2,746 |
 | [An optimistic proposal](optimistic-proposal.md) | **1,701** | **1,703** |
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+1. A peer's *delay* is the round trip of its last probe, plus its own usual time from a tick to its vote. Each validator probes every other within 20 rounds, and a whole site once one of its validators fails.
+2. At the start of a window, a validator signs a *lateness report* for the next: a bitmap of the peers that it suspects, or whose delay exceeds the median by 50 ms (25 ms if they are excluded).
+   It sends that to the leaders of the window's third to fifth views. While nobody is late or excluded, it sends nothing.
+3. A block of one of the window's first five views may hold the reports of a quorum. Leaders include them only if they change or renew the exclusions.
+4. A validator is excluded if over a third of the others name it. If too many are named, those with the most reports go first, then those that are already excluded, then the lowest indexes.
+5. The exclusions are part of the master state. They apply from the next window until the next update, for at most 8 windows, and end with the epoch.
+6. A view of an excluded validator goes to a pseudo-random other one. No other view changes.
+
+A change takes effect 5 to 10 s after a failure or a recovery. Until then, the views of suspected leaders are skipped.
+A process whose head lacks the last update can expect another leader for some views, and then misses their proposals. No safety rule depends on who leads.
+With over 1,024 validators, none is excluded.
+
+- Byzantine validators can make the schedule prefer them, by understating their delays or by naming honest ones. They then lead at most half of the views. Anyone can compute in advance when several of them lead in a row.
+- A leader that loses power is replaced about 300 ms after the next tick in one site, which delays that tick's payments.
+- Byzantine leaders and a standby together can move a healthy shard only by omitting its blocks for 4.2 s, which takes at least three in a row. The failback then returns the shard.

@@ -64,3 +64,14 @@ faulty. The simulation's vote check makes no such exception, and may report it.
 
 
 That double vote is now closed for every loss that a validator can recognize: see [restored-quorum.md](../recovery/restored-quorum.md).
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+An incomplete log may have lost a finalize vote in any view up to `H`. Its validator therefore nullifies no earlier view, and `H` only if `H` had no notarization,
+according to `2f` peers, where `f` is `n` minus a quorum. Each must have cast no notarize vote in it, or have sent that vote only to a validator that has assembled no notarization.
+The rule does not depend on who leads. A Byzantine collector can lie, and make it contradict its lost vote; the fault model counts both as faulty. A leader names no site collectors while no quorum is reachable, so that it can apply. Otherwise it waits until the
+others leave `H`, which needs a quorum of them. If more than `f` logs are incomplete, the others are no quorum. It then nullifies `H` once more than `f` validators with complete logs have,
+which rules out a finalization. Only in that case, which exceeds the fault model, can it contradict a lost vote. The log is complete again once it has passed every view in which a vote may have been lost.
+While an epoch is prepared, lost votes may be of the next epoch, so that also needs an ordinary block finalized above `H`.

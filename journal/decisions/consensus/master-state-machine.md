@@ -127,3 +127,22 @@ in every pair. Resume times are in ms.
 - The three slower resume times were not traced to a cause or a commit. aabbd9c settles 23% more payments during the faults, so it may have more
   to replay and verify. A comparison at a rate that neither commit refuses would test that.
 - The workloads were not compared at full duration.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+The driver reads each channel in turn, up to 64 messages or 512 KiB, and then lets the machine decide. A channel is not read while a job
+verifies its earlier messages, so those behind them stay in the network's queues. Decoding and the checks of tick votes run in the
+machine's task, within each origin's budget. The other signatures are checked on the compute threads or by the engine.
+
+### Followers
+
+A follower subscribes to one provider: its own validator's consensus process, or a validator of its site chosen
+by hash. It verifies each block's proof and applies the transition. After 700 ms without a block, it polls other validators.
+It subscribes to another if that one has a newer block or if the connection fails, and returns when it can.
+A collator also gets each block from the leader, and its finalization from the leader and its site's collector, so it needs only one of the sources. If it lacks the block of a finalization, it polls a validator.
+
+A process that is up to 8 blocks behind fetches them, 2 MiB at a time. One that is further behind takes the latest
+block, proof and state, checks the state against the block's `state_hash` and against its own last block, and fetches older blocks only on demand.
+It asks another peer after 300 ms plus the last round trip without a response, but still uses one that arrives within 3 s.

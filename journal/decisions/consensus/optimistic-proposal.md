@@ -107,3 +107,13 @@ So a bare quorum of distant validators costs 40 to 60 ms more than it did, becau
 - **Consecutive leaders of a lost site (sites-1).** In the run on separate machines, Oregon's shards had gaps of 2.6 to 3.9 s, against 2.2 s without optimistic proposals. One validator's log shows five nullified views in a row, all led from Oregon, which stopped the chain for 1.3 s.
   The gaps suggest that the block before them had moved only two of the 13 shards. No view with a live leader was nullified. The schedule prefers central sites, so Oregon led about 30% of the views, and four or five in a row have a chance of under 1%.
   Nullifying all consecutive views of suspected leaders in one round would save about 700 ms of that. It changes the guard, which votes in one view at a time, and was not built. The failback of that run delayed payments to 4.7 s; its cause was not examined.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+1. As soon as a validator has a block's parent and inputs, it sends the next two leaders an unsigned *receipt*. One message covers all shards, and is timed like a tick vote.
+2. A block is *optimistic* if the leader has stored it and has its owner's header, and if one quorum has sent receipts for it and for every other optimistic block. The leader treats it as certified, for a tick.
+3. **A validator notarizes the proposal only once it has re-executed, checked and stored each optimistic block.** Every final block has a notarization, so a quorum has stored each of its shard blocks.
+
+Validators that send receipts and do not notarize can fail one. After an optimistic proposal has timed out, leaders make none for 8 views. That doubles with each further timeout within 512 views, up to 512.

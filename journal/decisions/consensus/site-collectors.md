@@ -59,3 +59,20 @@ The suspected leader's timeout and the keepalive were not measured apart from th
 
 These blocks are nearly empty. Without Virginia, a leader in Tokyo or São Paulo needs five hops of 130 ms, and real blocks add their execution to that. Such a leader is too close to the median to resign.
 Preferring central leaders needs signed reports of lateness, and beside a lost fifth it may exclude only 13% more of the validators.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A proposal names one *collector* in each site other than the leader's: its first unsuspected upcoming leader, for up to seven sites. A collector assembles the view's
+certificates as the leader does, and passes them on within its site. Steps 4 and 6 then cross no wide-area link, so a block is final after five such hops from its
+owner instead of seven. A faulty collector costs its site only the wait for the leader's copy.
+
+With several sites, tick votes, headers and readiness statements always go to the leader's successor (from a collator, to two) and to each site's first upcoming leader too. Whoever leads after
+the loss of a whole site then already holds them. Site labels decide only routing, so processes need not agree on them.
+
+```sh
+cargo run --release -p rubicon-simulation --example finality_times -- world --lost-sites 0,1,2,3,4
+```
+
+This prints the times from tick to finality in the simulation, and the payment latencies that follow from them.

@@ -99,3 +99,28 @@ separately. [The triple load](../../measurements/triple-load.md) has those runs.
   could only shorten that one, and the verifiers have synced the same log just before. `rubicon_master_vote_sync_seconds` shows what is left.
 - **Faster replacement of a leader that loses power.** Keeping that second under 1.5 s needs a timeout of about 200 ms. If a third of the validators
   reach it by mistake, the view cannot be finalized, which costs more than it saves.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+If a validator has several processes, the one that runs consensus votes for all. The others report each stored block to it, signed with the
+validator's key, which adds one hop inside the validator. They send their own votes only while it is unreachable.
+
+A validator votes as soon as it has stored a block of every shard that had one in the previous tick. Once it has three quarters of
+them, it waits only 25 ms for each next one, and no block waits over 150 ms. It votes again for stragglers, and waits 25 ms longer each time. A vote replaces its signer's earlier ones,
+so one master block can finalize four ticks with one signature per validator, if its headers and votes fit into 5 MiB.
+
+The leader counts support per shard, so the lists need not be equal. A block is *certified* once the leader has its header and
+more than two thirds of its committee list it. The leader proposes once every shard has such a block, except those that have missed a tick and sent no header, and follows up for
+stragglers. After three quarters of the shards are in, it waits 20 to 60 ms for the rest, or a third of a round trip if that is longer, and at most until 750 ms after its previous block and 650 ms after the tick. It does not wait
+if the rest all have a backlog, or if over a quarter of the shards have a certified block of an earlier tick. A voter applies the block and verifies its signatures. It
+refuses the block if `time_ms` is over 2 s behind its clock, and waits while it is over 1 s ahead.
+
+The leader sends a message directly if the copies for all validators total at most 3 MiB (512 KiB if it has one core), and through relays otherwise.
+It also sends a larger proposal directly without the headers that the recipient has voted for, if that is small enough.
+
+A validator holds at most 32 MiB of unverified proposals, by their encoded size. Beyond that it drops those furthest from its view.
+
+Votes and headers go to the next two unsuspected leaders, and again every 750 ms until their blocks are final. A new leader that lacks them gets them at once, and its successor
+after 150 ms and a round trip. Collators follow the view by the proposals and nullifications. Consensus processes and collators stay connected to every validator, with a keepalive every 10 s.

@@ -80,3 +80,34 @@ the queue. The last batch, with 80 ms of payments, and the finish count as after
 | | Pieces | 5.3, 4.9, 7.3 | 0.83, 0.72, 1.16 |
 
 A third to 45% of a plain block is still late. A slice is sorted by destination, so it cannot be hashed before its last message is known.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+As soon as the owner has built a block, it fixes the next one's parent and chain time. It then *flushes* its mempool
+three times before the tick, whenever a batch of 1,024 payments, or a fiftieth of `max_block_work`, is ready, and at the next tick.
+The three times differ by shard, so that a verifier's work arrives evenly: from 115, 360 and 500 ms after the last tick to 360, 500 and 580.
+
+Each batch travels with a *proposal*: the parent, the chain time, the hashes of all batches so far, and the *queue
+announcement* if there is one. Proposals before the tick are *drafts*, and the one at the tick is *sealed*. Each repeats
+the earlier ones, so a replica can start from any of them. It fetches a listed batch that is 50 ms overdue.
+Batches are multicast; a proposal without a new batch is sent directly.
+
+The queue announcement holds `master_ref`, the work budget of the inbound messages, and the number of batches that
+execute before them.
+
+| Situation | What the owner does |
+|---|---|
+| Every running shard's last block is final, and its slices are here | Announces the queue at the next flush |
+| The new credits need more than `max_external_work` leaves: over 129,000 by default | Lowers this block's limit on externals, to their expected work plus half of the block's spare work |
+| The credits do not fit beside the expected externals | Announces the queue at the tick, with all the work that the externals left |
+| A shard is one to three ticks late, or a slice is missing | Waits, at most until the tick. Then it uses the newest `master_ref` whose slices it has, or expects within 250 ms |
+| Further credits become final after the announcement | Announces again. The replicas undo the block and execute it again |
+
+Nothing in a block's order depends on a later input, and the block does not record how its externals were divided into batches.
+So a replica can open a block before its tick, and execute each batch, and the queue, as it arrives. One slot of externals then
+runs in several parts. A single thread runs them in input order, which gives the same results.
+
+Each piece changes the accounts in place and leaves an undo log, through which reads still see the final state. If the owner
+abandons the block, the replica undoes the pieces. After the tick, a replica only has to execute the last batch, assemble the slices, finish the Merkle trees and write the commit record.

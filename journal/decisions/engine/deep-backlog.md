@@ -79,3 +79,17 @@ they were 102 and 108 MiB. So the rest is not backlog: it is the allocator's pea
   verifier that took 1.4 s is unexplained.
 - **A slice is the unit of verification**, so a full block's 28 MB slice is loaded whole. A new segment is
   also loaded whole once, however large.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A backlog can be larger than memory, so a replica loads only what the plan needs: the messages of the slices that it reads, and the lengths of the other slices in the segments
+that it counts. If something is missing, planning fails and names it, and the replica fetches it. The plan never depends on what else is in memory.
+
+New segments are loaded whole. Once a replica's 48 MiB cache is full, it keeps of older segments only the
+slices that lie within six blocks' messages (at least 49,152) after `read_to` or after a range's `from`. A dropped slice leaves a summary of its
+destinations, up to 24 MiB in all, so a range passes the slices that have nothing for it without loading them.
+
+After a restart, a range loads only those slices. If there are unread messages, the replica also loads the rest of the counted
+segments once, because headers do not hold slice lengths.

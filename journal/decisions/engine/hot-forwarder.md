@@ -32,3 +32,12 @@ were clean. The runs predate execution ahead of the tick.
 
 In two other costly runs, with the cores taken by builds, shards stalled for 4 to 9 s and refused others'
 payments. Their backlogs stayed under 58,000.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A payment to an account that forwards counts against the account's own `admit_count`, and against that of every
+congested account on its forwarding path. Sources learn the paths from the headers' `forwarding_edges`, 128 per block. The master state keeps 2,048 forwarders,
+and each collator remembers 7.3 million more, in up to 170 MiB. An account leaves the path when it closes, or removes or redirects its rule.
+If most of a congested account's messages in its shard's last block were bounces of its own payments, each transfer that it sends counts against its `admit_count` too.

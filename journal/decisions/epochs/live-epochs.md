@@ -84,3 +84,44 @@ A review raised them from the code alone. A test confirmed each before its fix.
 Inheriting the slack fixed one case of a wider fault: a restart, or a sudden step in the delay, also left every probe unanswered. After a simulated step to a round trip of
 800 ms and 6 s of adaptation, 15 s had 12 nullified terms and 4 master blocks. The probes' timeout now doubles while most of them reach it, which gives 0 terms and 19 blocks.
 Raising the slack itself on a timeout would have let silent validators lengthen every failover.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A member is *synced* if its statements cover all its shards and, for a validator, its consensus process. A statement counts until a block above its
+`master_height` is 1.8 s old. The last block is valid only if these are synced:
+
+- every member that is new or gains a shard;
+- a quorum of the next validator set, and of each next committee;
+- a collator of each shard.
+
+The leader waits one more tick for the other statements. Shard blocks that are not final when the epoch ends must be built again, so it then waits
+up to 4.8 s for a master block that completes its tick. An owner that still serves its shard keeps its term. Otherwise the shard's first synced collator starts one.
+
+```text
+EpochEnd      = EpochConfig list(SyncStatement)                       // ascending member_key
+SyncStatement = member_key:32 revision:u32 master_height:u64 shards:u64 Option<run_id:u128> ed25519:64
+Handover      = JoinedProcesses pending:Option<EpochConfig> previous:Option<(MemberSet, last_height:u64)>
+finality      = bytes(BlockSummary signatures_hash:32 finalization)   // follows a reconfiguration's empty list of approvals
+```
+
+| Process | Its checkpoint |
+|---|---|
+| Gateway | It reads `checkpoint.json` beside `topology.json` at its start, and rewrites it when the members change. Copy it to a new gateway. After a recovery it also keeps the epochs in `known_epochs.json` beside its `config.toml` |
+| Collator, verifier | The starts in its log. It writes `checkpoint.json` too, without the recoveries after the last change of members, and takes the starts that its log lacks from it before it asks a peer. No process replaces a file that conflicts with its own epochs. Copy it to a new host |
+
+A collator or verifier starts in the latest epoch that its log shows. It enters a reconfiguration's epoch when it commits the last block, or learns
+the start from a peer. It asks a random validator for later starts once a second, or ten times a second while it is not synced or an epoch is prepared.
+Without a recent block it also asks the other collators and verifiers, and the new members that dial it. So it needs
+a current `members.json` only if it has lost its data and knows no running member.
+
+Entering replaces only the consensus machine and its tasks. `run_id` is a random number per run of a consensus process.
+A validator whose own is in the last block votes at once, because no earlier run can have seen the new epoch. Any other begins with a
+recovery query. A validator that learns the start without the last block commits it from its log, if it has notarized it.
+
+A process that learns of an upgrade or a recovery from a peer logs the start and executes its own command again, with the
+same process id. It first moves its files to a `retired-TIME` subdirectory, because they may hold dropped
+blocks, and then syncs like a process with an empty disk. While its latest epoch has an earlier protocol version, it only asks for later starts.
+
+Gateways, indexers, archivers and SDK clients follow an epoch change without any action by their operator, if they support its protocol version.

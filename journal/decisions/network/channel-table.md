@@ -54,3 +54,12 @@ spoiled the rows that followed. Only the replica can bound it. Two runs at 50,00
 
 Charging CPU time changed the seeded order of events, which exposed another fault: a follower could draw its silent provider as the
 substitute, and miss a tick.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+The example `peer_floods` starts a chain of 7 validators and 16 shards on loopback, at 50,000 payments per second. One validator, and then one collator,
+keeps doing its job while it offers 50 MB/s of each kind of invalid or useless message. The command takes about six minutes,
+and prints a row per flood: the other shards' p99, their longest block interval, and the honest processes' cores and peak memory. It fails
+if p99 rises by over 10% or an interval exceeds 1.2 s. `--help` lists the floods, and Performance has the results.

@@ -49,3 +49,29 @@ both sides; with ChaCha20 the transport would cost about 2.6 times as much (deri
 
 - A failed dial failed every pending request, including one made after the dial began, when the
   peer was already back. Such a request now waits for the next attempt.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Property | Behaviour |
+|---|---|
+| Authentication | A signed X25519 exchange (commonware's SAKE) against the peers' public keys. It covers the chain id, and does not depend on clocks. |
+| Encryption | AES-256-GCM, in records of up to 128 KiB. Small bulk messages that a process sends to a peer at the same moment share one |
+| Lanes | `Control` (votes, proposals, master blocks; up to 8 MiB) and `Bulk` (batches, slices, snapshots; up to 64 MiB) use separate connections to the one peer port |
+| Dialing | When it starts and whenever a shard has caught up, a collator dials its verifiers. Each replica dials its first providers of blocks when it starts. Consensus processes and collators keep a connection to every validator. Otherwise only when there is something to send, at most every 200 ms per peer and lane. Each dial starts a lookup of the name, unless one is running, and takes the previous addresses if that fails or takes over 100 ms. A first lookup outlives the dial, and a slow or failed one is logged. Both ends use the connection. A dial times out after 3 s, but requests wait less than 1 s for a peer that has failed before. |
+| Congestion control | BBR, where the kernel allows it. With CUBIC, set `net.ipv4.tcp_slow_start_after_idle = 0`, or a batch on a long link takes several round trips |
+| Restart | The first record of a restarted peer closes the connections to its earlier run |
+| Silent peer | After 1 s without input, the next data asks for a reply. The peer counts as unreachable after 0.7 s, and the connection closes after 3.5 s. An idle connection has no traffic. |
+| Send queue | Twice the lane's message limit. The oldest messages go first; messages also expire after 10 s, or after 1 s if the dial fails. |
+| Receive queue | One per channel and origin, read in round-robin order. A channel's queues together hold four times the lane's message limit; beyond that, each origin keeps 128 KiB. |
+| Read rate | 50,000 records and frames per second on a connection. Frames that break a limit are read at 500 per second and 4 MB/s, so TCP slows their sender down. |
+| Unfinished handshakes | 3 s each, and 512 at a time. Each reads under 1 KiB. Beyond 512, the client with the most loses its oldest; a client is an IPv4 address or an IPv6 /64. |
+| Unfinished messages | One per connection, and a peer has at most two connections per lane. All together may hold 256 MiB; beyond that, the connection with the largest is closed. A message has 10 s plus 8 s per MB that has arrived, and a record has 10 s. |
+| Version | Two peers use the highest version that both support, so a later release can arrive by rolling restart. Today there is one, 5. Processes of release 0.6.0 and earlier cannot connect |
+
+A collator or verifier whose last master block is over 2 s old also accepts one *unlisted* dialer at a time, at most twice a second: one with a
+joined process's id that it does not know. It asks that dialer for the epoch starts and a final state, verifies both, and closes the connection. The
+dialer can be anyone, so everything but those responses is dropped, at the slow read rate. Of the clients that dial meanwhile, the one whose
+last turn is oldest gets the next, so each address of a stranger delays a member's turn by at most 6.5 s. A process whose log lacks the epoch of its `members.json` accepts none,
+because retired keys could deceive it.

@@ -91,3 +91,15 @@ A collator also redials its verifiers once a shard has caught up. The simulation
 
 A collator calls a block pruned only after every holder has said that it lacks it, and asks them one after another. Across regions that takes seconds. In the random seed 1017 at commit b818c18e,
 settlement queries for old credits therefore never finished within the simulated client's timeout of 500 ms, which is now the SDK's. That cause is from the source; a trace showed only the timeouts.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+On a relayed channel, the recipients form fixed groups of about √n within their sites, and the origin sends one copy to a relay of each.
+Another site has at most three groups, unless a group would exceed 48 members, so a message crosses to it at most three times. Up to 12 recipients get
+a message directly, if no other site has more than three of them.
+
+The origin measures how long each relay takes to acknowledge. The members within 20 ms of their group's median take turns, and a slower one is measured again after 30 s.
+A relay is bypassed if it does not acknowledge within the round trip, plus 60 ms, the transmission time, and twice the median's excess over the round trip.
+Of the members that have failed and stayed silent since, only one is tried, so a lost site gets no more copies than a healthy one.

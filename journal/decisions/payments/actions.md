@@ -33,3 +33,18 @@ They are passed to a closure, since the actions' iterators have different types.
 
 The API's `LedgerEntry` has no postings: they would double a statement of payments with many transfers. Its `compute_change` remains for
 clients, and the indexer's tests compare it with the balances that postings give.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Message | From | To |
+|---|---|---|
+| A transfer | The sender's `Posted` | The recipient's `InFlight` |
+| A mint | The issuer's `Supply` | The recipient's `InFlight` |
+| A burn | The issuer's `Posted` | The issuer's `Supply` |
+| A fee | The sender's `Posted` | The sender's `Fees` |
+| A credit, forward or bounce | The account's `InFlight` | Its `Posted`, or a fee pool's `Fees` |
+| What that sends on or back | That balance | The destination's `InFlight` |
+
+The plain balance is in `Asset::Native`. Another currency's balance would be an extension whose id is the asset.

@@ -89,3 +89,22 @@ Before these changes, `rubicon bench` in a development build (4 shards, 4 valida
 The servers used 84.5 µs of CPU per step, and 61.5 µs per plain payment. At 20,000 purchases per second the p99 was 1.88 s, against 1.48 s for 40,000 plain payments.
 
 The target was half of the plain rate in purchases, so a step may cost no more than a plain payment. It is not met; see [hard traffic](../../measurements/hard-traffic.md).
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+The mempool, outcome leaves and results identify a counter by an address derived from the account's. So each counter has its own order, queue share and work budget, and a leaf
+supersedes only payments of its own counter. Add a variant to `Counter` in `crates/rubicon-ledger/src/counter.rs`, and the compiler asks for:
+
+| Method | Rule |
+|---|---|
+| `derive_address` | Hash a label, the counter's id and the account. An id is signed in the action, and is never used again |
+| `get_counter_sequence` | It must be above every used number: a client takes an account whose counter is at or below a payment's number as proof that the payment expired. Return 2^64 - 1, which proves nothing, for an id that is not stored |
+| `check_permission` | Which keys may sign, and which actions. Admission and the executor both call it |
+| `compute_spendable`, `explain_shortfall`, `charge_payment` | What a payment can take, how it fails beyond that, and where the counter is stored |
+| The indexer's `encode_account_prefix` | The key of the rows that find a number's user |
+
+The leaf that ends a counter, as a revocation would, belongs to another counter, so it decides none of the payments that waited. Only their expiry can.
+An ended counter must therefore authorize nothing, but keep its number for twice `max_payment_lifetime_ms`: one lifetime for those payments to expire, and one for their
+clients to get the proof. `record_slots.rs` does that as far as space allows. A hold's capture or void is under its own counter, so that record goes at once.

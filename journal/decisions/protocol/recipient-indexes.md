@@ -49,3 +49,25 @@ An adaptive Elias gamma code needs no header or second pass, and stays within 1.
 
 Not built. At 82.5 bytes, 1.2 million payments/s need 99 MB/s of the 135. It would save 32 bytes, or 0.23 µs of kernel and tunnel time at the measured 7 ns per byte, and add 0.31 µs of
 signature checks. Links would bind from 1.6 million payments/s.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Bytes per payment of `standard.toml` | Plain | Compact | Used |
+|---|---|---|---|
+| Batch | 165 | 97.5 | In the log, and with 8 more of hints between replicas |
+| Batch, with indexed recipients | | About 75 | With the hints, to a verifier of all shards. With four validators, it receives 84.5 in all |
+| Slice | 115, plus 9 of proof | 66, plus 9 of proof | Between replicas. A process that holds the source shard receives none |
+
+`cargo run --release -p rubicon-bench --example encodings -- workloads/standard.toml 83` measures the first and last rows.
+
+A query names an address by its shard, its index key and 4 bytes of a salted hash.
+
+| Situation | What happens |
+|---|---|
+| A draft has at least 32 recipients that are not in the collator's cache of 459,000 (19 MB) | The owner asks a verifier of its site, and waits up to 20 ms, or a quarter of the time until the tick |
+| Less than 20 ms remain, or the site has no such verifier | Only the cached recipients go by index |
+| A query fails | The next one goes to another of eight verifiers. After eight failures in a row, queries pause for 5 s |
+| A verifier cannot restore a batch | It fetches the batch like a lost one, and tells the owner, which sends it addresses for 10 s |
+| Over a third of the verifiers say so | The owner also clears its cache, and asks another verifier |

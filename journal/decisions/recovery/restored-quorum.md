@@ -61,3 +61,17 @@ The largest models that were checked to the end, without a violation, each took 
 
 The model finds each of seven planted bugs, among them 0.3.0's double vote in 7 steps and its fork. One was a guess that it confirmed: a validator
 that ends a stall must not count as complete until it has passed the next term's first view, or a second wiped validator votes twice.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Finding | Typical cause |
+|---|---|
+| There is no log | A new or wiped disk |
+| A segment's inode number or birth time differs from its marker, or the segment is gone | `cp`, `tar` or `rsync` to new files |
+| A marker has been written to since its creation | `cp` over the existing files |
+| There are no markers | A backup that skips empty files |
+| The last segment's change time is after its modification time, and the markers' did not change with it | `rsync --archive --inplace` |
+| They changed together, and the log does not have the length at which it was last closed | `cp --archive` over the existing files; also `chown -R` or a hard link after a crash |
+| There is damage without a marker, or the last segment is shorter than its `length` file or `synced_length` says | A faulty device |

@@ -50,3 +50,41 @@ The reads' own time counts, and 16 shards are read at once. In the pacer's unit 
 A pass over a year of history still takes half a year. More archivers, each with some shards, share that work but do not shorten it.
 
 A refill asked the replicas for each lost block one by one. Asking four more after each denial lets an archiver at 480 ms refill within the minute that its test allows.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+### Whom it asks
+
+A replica's providers are a verifier of its own validator, then up to eight of its own site, then the rest of the committee, each in an order derived from its identity, and then the collators.
+The fetcher changes that order as follows, the first rule first:
+
+| Rule | Why |
+|---|---|
+| Unreachable peers come last, and at most three of them are asked | Just after a partition, all count as unreachable |
+| A peer comes after the healthy ones for 3 s after an overdue or invalid response, and for 60 s after a timeout | |
+| After one overdue request or four denials in a site, the search moves to another site | The peers of one site often lack the same data |
+| The own site comes first. Data for the next block then comes from the nearest site, and old data from all sites alike | A returning site must not overload its neighbor |
+
+For slices, it keeps its first provider while that answers within 30 ms, and otherwise takes the quickest of four.
+
+### When it asks another
+
+A request is overdue after the sum of these times. It then stays in flight, and the next provider is asked too, up to three at once. `rubicon_fetch_hedges_total` counts such requests.
+
+| Time | Value |
+|---|---|
+| The provider's queue | 150 ms for data that the next block needs, else 350 ms |
+| The provider's measured latency, or else that of its site | Up to 500 ms |
+| Unless the next block needs the data, twice the time that the link needs for the downloads in flight | At most 1.5 s until the link's rate is measured. Up to four times as long after responses that arrived late |
+
+A request times out after 5 s, plus twice the last of these.
+
+An archiver or indexer needs each replica's denial before it counts a block as lost. So it also asks every unreachable replica, and four more at once after each denial, up to 16.
+Its request for the next master block is overdue 900 ms later, because a replica holds it until the block is final.
+
+### The download window
+
+All downloads of a process share one window: what its link has delivered in 500 ms plus three round trips. It starts at 250 kB, stays between 64 KiB and 48 MiB, and grows up to eightfold with each response.
+One request may exceed an empty window. An archiver or indexer also exceeds it after waiting 1 s for a block's share, so that searches of silent replicas run together.

@@ -107,3 +107,37 @@ simulator orders only tasks. They now wait on a `Notify`.
 Abandoning an uncertified block at the next tick would livelock whenever a build takes over 600 ms. The owner waits
 1.8 s, the last tick at which verifiers still accept the proposal. That was not enough: under CPU starvation, the retry
 had the same size and failed again, for 39 s in one run. The retry now shrinks.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+- Without a quorum, the owner resends its proposal after 550 ms and then every 250 ms, and gives up after 1.8 s, or 3.6 s
+  while over a third of the shards are late and the master chain runs. The
+  payments return to the head of the mempool. They are dropped when the term ends; clients then resend in order.
+- Replicas keep every attempt until its height is final. So after three timeouts without a master block, the owner waits for one.
+  After six proposals without a final block, a collator makes another only once a quorum of the committee has answered a request.
+- A verifier votes for a block that it has built even if the next attempt arrives during the sync. Late votes can then make that block final.
+- If the chain clock steps back by over 2 s, replicas forget the uncertified proposals that are now in the future. A collator's blocks, also in later terms, take
+  no payments until the clock is back at that time, because some may have expired.
+
+### Where data lives
+
+| Data | Holder | Kept until |
+|---|---|---|
+| Accounts and position | In memory on each replica, but for the addresses; on disk as snapshots and account changes | The two newest snapshots stay |
+| Blocks | The log of each replica | Every copy of the archive has them or the disk is nearly full, and the disk budget prunes them. The last two final blocks and all unfinalized ones stay |
+| Master blocks | The log of each replica | They are archived, no shard's final header needs them, and the disk budget prunes them |
+| Outgoing slices | The source's replicas, derived from their blocks | The destination's final header no longer needs them. Pruning copies these forward, one record each |
+| Inbound slices | A 48 MiB cache per destination replica, plus new segments and what the next blocks read | Consumed. A longer backlog stays on the source's disks. While a collator exports the shard, it keeps those of the last 48 blocks, up to 256 MiB |
+
+A replica fetches what it lacks from the other replicas, and a slice from the archivers if none is reachable.
+
+A damaged record counts as missing. Needed master blocks and slices are read again after any damage, and after a pause of 50 times the last
+such pass, from 10 s to a day. An I/O error stops the process. On a full disk, it waits for space.
+
+A verifier process is *catching up* from when over a third of its shards lack two final blocks that it did not build, until at most a
+sixteenth do. Meanwhile it only applies commit records, which is cheaper than verifying, and `rubicon_catching_up` is 1. It still verifies
+a block that is not final a tick after its proposal, because that block may need its vote.
+
+A replica turns to a snapshot without waiting for silent peers, once a quorum of the verifiers and every connected peer lack its next block.

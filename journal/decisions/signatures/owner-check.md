@@ -39,3 +39,15 @@ With a billion accounts and uniform senders, the cache gains nothing, and costs 
 ## What stands in the way of 0.8
 
 With every key cached this saves about 5 of the 40 µs, by the ratio above, and the target needs 8. In a profile of the collators on the Zen 4, no symbol outside the signature code had over 3%.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+The owner chooses by each connection's recent share of invalid signatures. Only the library gives verdicts.
+
+| Share | Check | Cost |
+|---|---|---|
+| Under 0.04% | In one batch with other connections. If that fails, as in the next row | 1 |
+| Under 10% | The kernel finds the invalid ones. The library checks those alone, and the others as a batch | About 1.7, at a share of 2% |
+| More | Each alone | About 4 |

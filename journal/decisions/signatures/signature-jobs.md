@@ -60,3 +60,19 @@ enough to locate anything, and with two square roots that is already 8 µs. With
 
 Why the other connection's p99 also rose by 150 ms with valid traffic is not known. The collators' share of the cores rose from 49% to 56%, so the wait for their checks is one suspect.
 The other was a mistake in those runs: a job's size followed the slack at its batches' arrival, so a backlog started large jobs of low priority just before the tick. It now follows the slack at the job's start.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Time until the batch's tick | It waits for others | Its job takes batches until it has |
+|---|---|---|
+| Over 256 ms | A quarter of that time | 32,768 payments |
+| Less | A quarter of that time | 128 payments per millisecond, and at least 1,024 |
+| None | No time | 1,024 payments |
+
+The size follows the time that is left when the job starts. Fewer payments than that also wait for the running jobs, and before the tick a job starts only on a thread that would be idle. With a backlog, a job takes a thread's
+share of it: up to 4,096 in the background, and up to 32,768 once a vote waits. If a job fails, its batches are checked separately. The owner of an invalid batch is
+then *isolated* for 10 minutes: its batches share no check and get none from the library, so each costs only its own check. The verifier logs a warning with the collator's index.
+
+`rubicon_signature_checks_total` counts the checked payments, repeated checks included, and `rubicon_signature_jobs_total` the jobs.

@@ -91,3 +91,30 @@ So each coordinate saves 18%: about 0.3 µs with AVX-512, and 1.2 µs with AVX2.
 
 The library's `hash_many` takes only whole blocks, and an id's input has 125 bytes. So the kernel has its own BLAKE3 compression, with a length and flags per lane.
 An id fell from 275 to 27 ns with AVX-512, and from 167 to 54 ns on the AVX2-only machine.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Who | Code | Purpose |
+|---|---|---|
+| The owner, at admission | A library: commonware, or `curve25519-dalek` if AVX2 is the best instruction set. With that, it caches the points of up to 229,000 keys, in 50 MB | A defect of the kernel alone cannot admit a forgery |
+| Each verifier | The *kernel* of `rubicon-crypto`, for AVX-512, or for AVX2 with FMA. Other processors use the library | Speed |
+| A verifier, for a batch that the kernel rejects, unless its owner is isolated | The library | A defect of the kernel cannot reject an honest owner's block |
+
+Field elements have five limbs of 51 bits. With AVX2, two fused multiply-adds of doubles give the two halves of a limb product exactly. A test runs every
+formula on intervals, to prove that no limb overflows and that each such product is below 2^103.
+
+### Hints
+
+Decoding a signature's point `R` takes a square root. The owner computes those roots, and sends the sum of each four, 8 bytes per signature.
+A verifier recovers the four with a few multiplications, and checks each against the curve equation.
+
+- Hints are in the signed part of a batch's message: `proposal, form:u8, hint_length:u32, hints, batch`. A relay cannot alter them.
+- They are not in the batch's hash, the block or the log. A fetched batch has none.
+- A false or missing hint costs its four square roots, and never changes a verdict. A batch whose hints exceed an eighth of its size is ignored.
+
+### The key cache
+
+A public key needs a square root too. A verifier caches the roots of up to 5.6 million keys, in 50 bytes each, and checks each
+entry like a hint. The cache is sized at start-up, from the number of accounts. If all of them fit, the verifier fills it at the lowest priority once it is ready.

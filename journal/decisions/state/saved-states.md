@@ -107,3 +107,33 @@ outage was added, during which every file left the page cache. The audit was cle
 ## Not changed
 
 - An indexer that rebuilds the history of an earlier release holds one shard's old balances at a time. Old snapshots are single objects.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+So saving writes about nine times the change files at any number of accounts, and a restart applies at most one payment per five accounts. A shard whose snapshot
+is smaller than its next change file writes a snapshot instead, as does one whose log lacks a record. A change file counts as at least 1/256 of the budget, or 4 MiB if that is less.
+
+A process writes one snapshot and one change file at a time, each at up to 64 MiB/s in steps of 512 KiB, to a `.partial` file that it then syncs and renames.
+A large file pauses whenever the device falls behind that rate. Older snapshots and large opening states are dropped from the page cache.
+
+A restart verifies the newest snapshot's chunks, applies the later records without hashing, and checks the last header's state root once. It reads no address.
+Addresses are read through the page cache, and each is checked against the state's index when it is used. Once blocks have resumed after a start, and then after a pause of 1 ms per account,
+a replica also checks the whole file. If a sample shows that a file of 32 MiB or more has left the page cache, the replica reads it again, but ever less often if it does not stay.
+
+| Damage | Result |
+|---|---|
+| The newest snapshot | The replica deletes it, and uses the older one or the opening state |
+| A change file | It uses the log if that has the blocks, and else syncs from peers |
+| A page of the address file | It logs `address file is damaged`, and builds and applies no block until it has fetched that chunk of 512 KiB from a peer |
+| An address file that is too short | It keeps its snapshots, and syncs from peers |
+| The device fails to read a page of the address file | The process ends with `SIGBUS` |
+
+Recovery, upgrade and the indexer keep a restored state's addresses in an unnamed file in `TMPDIR`, once they exceed 4 MiB.
+
+With 64 million accounts in four shards, and four validators and four collators on one 32-core AMD EPYC machine, blocks resumed 3.9 s after every process was restarted, and 12.8 s
+with an empty page cache.
+
+`cargo run --release -p rubicon-store --example address_reads -- DIRECTORY` times random reads of 16 million addresses. On a shared AMD EPYC machine, one took 38 ns from the
+page cache and 25 to 39 µs from the disk. With nearly none cached, a shard settled 3,000 to 4,600 payments per second. So a host needs enough memory to cache the addresses of its active accounts.

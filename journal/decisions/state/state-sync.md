@@ -75,3 +75,26 @@ The address index stays, about 11 bytes per account by calculation, because the 
 `snapshot_is_downloaded_although_a_chunk_takes_over_five_seconds` failed once another change had moved its schedule. The newest block was idle, so the request for records reserved a few kilobytes,
 but one missed record had 3.5 MB. At 330 kB/s it was overdue at once, every provider was asked for a copy, and those kept the link full for over 90 s.
 A request now names the largest record that it accepts, and the replica otherwise downloads the state, which comes in pieces. Records in pieces would be better, and are not built.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+A replica that is over 64 blocks behind, or whose next block is pruned, needs no new state if the missed blocks' commit records are smaller. Its peers keep those in their change files.
+It fetches them from the final header downward, checks each against its child's `parent_hash`, and applies them. This applies from about 84,000 accounts, and to at most 128 MiB of records per shard.
+A record is not sent in pieces, so the replica downloads the state instead if one is over three times both its download window and the newest block's record.
+
+From 84,000 accounts, a replica first frees its own state, except for the address index. If the download fails, it reads that state from its disk again.
+A process runs only as many downloads as keep its window full, so large shards sync one after another.
+
+A download takes a new manifest from another provider in the cases below. It keeps every chunk that has not changed, and so all addresses.
+
+| Case | Limit |
+|---|---|
+| No provider has a chunk any longer | |
+| A chunk is late | Twice the time after which a request is overdue, plus a quarter of the download's age |
+| The only provider with that height slows down | To a sixteenth of the best rate. Each new manifest halves that rate |
+| The collected records are too large | 8 bytes per account, and at least 32 MiB |
+
+A capture costs its provider 18 bytes for each account that changes, until the download ends or has been idle for 30 s. Above 192 MiB in one process, the peer that holds the most loses its least recently used capture,
+unless no other capture exists. The provider then logs `freed a peer's snapshot to bound the memory`.

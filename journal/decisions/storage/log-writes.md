@@ -63,3 +63,18 @@ record would leave holes after a power loss, such as a commit record without its
 writer appends a 64-byte marker after each sync, stating the synced length. Invalid bytes below the last
 marker are damage and are skipped; the log is cut at the first invalid byte above it. The marker is not
 synced itself, so it costs no extra flush.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+After each sync, the file `synced_length` records how much of the last segment is durable, and is itself synced in the background.
+If a power loss drops that update, a loss of only the last batch looks like a torn tail. Nor can the store recognize a restored image of its device. Nodes therefore treat every disk as possibly old, and catch up before they vote.
+
+A dedicated thread writes records within 10 ms of their arrival and starts their writeback in steps of at least 128 KiB, so
+the sync at the tick flushes little more than the commit record. A segment is sealed at 1/16 of the
+budget, at most 64 MiB, and then dropped from the page cache. Opening reads the index of each sealed segment and verifies only the last
+segment in full, after syncing it and dropping it from the page cache, which may hold data that a failed sync never wrote. Every read verifies its record's checksums.
+
+`cargo run --release -p rubicon-store --example commit_latency -- DIRECTORY MODE` runs 68 stores that
+write about 200 MB/s to one disk and all commit at the same tick. `MODE` is `idle`, `prune` or `snapshot`.

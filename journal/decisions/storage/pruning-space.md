@@ -20,3 +20,20 @@ Counting the appended bytes by record kind showed otherwise: one pruning copied 
 | Raise the tests' budgets | It hides both faults |
 
 Data that shards still need is kept whatever its size, and the log grows by half of it between prunings. A deep backlog therefore needs disk space beyond the budget.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+The budget covers the log; saved states are extra. When the log reaches a random 70% to 95% of the
+budget, the store asks each of its users to release all but the newest 40%. The random trigger keeps
+processes from pruning at the same time. Needed records are copied forward first, and a
+segment is deleted only when every user has released it, so the log exceeds its budget rather than lose
+needed data; it then logs `pruner keeps the log over its budget`. No request covers a segment with
+unarchived blocks, unless the disk is nearly full. Without an indexer, a collator also keeps each shard's last 90 s of blocks, to prove their results,
+while two more budgets are free. With an archive it keeps up to two budgets of them, and reads the others, and any pruned slices that they received, from the archiver. It also logs the slices that it receives, for its exports. A store with no registered pruner keeps everything.
+Copies are written before the originals are deleted, so on a nearly full disk a pruning runs in steps, each of at most 40% of the free space.
+The next pruning waits until every user has released the previous one, and until the log has grown by
+half of what was copied forward, so that copying cannot trigger itself.
+
+A recovery or an upgrade moves a directory's other files to `retired-TIME/`. The empty file `retiring-to.retired-TIME` exists meanwhile, and opening completes the move.

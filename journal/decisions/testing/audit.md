@@ -51,3 +51,56 @@ summary after 11 blocks was 20 KB of JSON.
 
 The state root is recomputed only at genesis and at the end. Maintaining it per block would repeat the
 node's tree work, and a wrong balance or sequence number remains wrong until the end.
+
+## Details as of 0.7.0
+
+The manual keeps the invariants and leaves out these details. The code has the current values.
+
+| Kind | Rule |
+|---|---|
+| `header_chain` | Heights are consecutive from genesis, parent hashes match, chain time rises, `master_ref` does not fall |
+| `commitment` | Counts, fees, `externals_hash`, `outcomes_root`, the bounce fields, `groups_hash`, `position_hash`, `diff_root` and `destinations` equal the replay's |
+| `order` | An account runs its leading payments, its internal messages in queue order, then its trailing payments. Payments are in input order |
+| `exactly_once` | The messages that a shard executed are those that the sources emitted, with the same keys and content, less those that its last position lists as unexecuted |
+| `finality` | No block reads beyond its `master_ref`, which precedes the master block that finalizes it |
+| `slot` | An account has one slot per group, holding only its own messages |
+| `logical_time` | Times do not overlap, rise per account, follow the phases, and lie above the parent's. From the queue on, they lie above all inbound ones |
+| `position` | It only advances and agrees with what ran. Each `pending_count` equals a recount. `progress` claims no more |
+| `expiry`, `sequence`, `execution` | Each outcome, charge and emitted message equals the replay's |
+| `signature` | Every payment in a block is signed by its sender |
+| `limit` | `max_external_bytes` and `max_open_ranges` hold |
+| `balance` | The opening and last `state_root` of each shard and any reported balances, equal the replay's |
+| `conservation` | Balances, amounts in flight and uncollected fees add up to the genesis supply, plus mints, minus burns |
+| `answer` | `settled` and `bounced`: the debit and every credit ran, the answer did not precede them, and a transfer bounced exactly if the answer says so. `debited`, `failed`, `expired` and `superseded` are true. No answer changes. A forged payment never runs, though it may expire or be superseded |
+| `malformed`, `incomplete` | The record decodes, covers every shard, and suffices to decide the above |
+
+It does not check certificates or master consensus, that a plan is the one that the planner would
+choose, work limits, timing promises, or state roots between the first and the last. With
+`execution_rounds > 0` it skips the last state root too. The timing of a `settled` answer is compared
+with the first block that ran any message of the same master height in the last recipient's shard, so
+an early answer to a backlogged credit is found only if the credit is still in flight at the end.
+A `settled` answer to a bounced payment is found once the bounce has returned to the sender, and the audit does
+not check which of the transfers an answer names as bounced.
+Message digests are 64-bit XXH3 sums: they detect faults, not a record crafted to collide.
+
+### Memory and cost
+
+| Data | Bound |
+|---|---|
+| Accounts | 22 to 28 bytes each. Beyond 8 MiB per shard, their addresses are in an unnamed file in `TMPDIR` |
+| Payments | One entry of 24 bytes until 60 s after the expiry (`--answer-retention-ms`), and longer for an executed one without an answer. Later answers are counted as `unverified_answers` |
+| Messages that may be in flight | 8 million for the chain, and up to twice that between discards. If more are in flight at the end, the verdict is `incomplete` |
+| Bounced payments | Three set entries of 8 bytes each |
+| Settlement times | 8 bytes per block and destination shard |
+
+Signatures are over half of the audit's CPU time; `--signature-check-interval N` verifies one in N.
+`cargo test --release -p rubicon-audit measure -- --ignored --nocapture` measures the cost, and the
+journal has the results.
+
+### Several machines
+
+Each machine audits some shards, with the answers of the senders in them, and produces one
+`ShardSummary` per shard: a count and digest per source and destination, totals, and settlement times.
+`merge_summaries` gives the verdict. `rubicon bench --part` waits until the chain is idle, so that nothing is in flight.
+Another caller of the library that ends with messages in flight must end all shards at one master height, and exchange
+their last positions (`list_positions`, `add_positions`). For an offline audit, copy all shard files into one directory.
