@@ -52,7 +52,7 @@ enum Command {
     ConfirmStart(commands::confirm_start::Arguments),
     /// Confirm that a host's clock is right, after the chain was stopped for over an hour.
     ConfirmClock(commands::confirm_start::Arguments),
-    /// Change a running chain's members, protocol version, fee or limits, with the approval of a quorum of validators.
+    /// Change a running chain's members, fee, limits or monetary settings, with the approval of a quorum of validators.
     Reconfigure(Box<commands::reconfigure::Arguments>),
     /// Resume a halted or forked chain, or revive a lost shard, in a new epoch.
     Recover(rubicon_recovery::RecoverCommand),

@@ -142,3 +142,14 @@ grant, or twice its previous block if that is more. Its inbound credits get thei
 The throttle takes two ticks to reach the sources, and until then they debit as much of the offered load as the cores can execute.
 A replica holds only the slices that its next blocks read, so the cost of a
 block or a restart does not grow with the backlog.
+
+These files in `workloads/` produce each overload:
+
+| Workloads | Overload |
+|---|---|
+| `hot_account`, `hot_account_costly`, `hot_moving` | One recipient at a time |
+| `hot_forwarder`, `hot_forwarder_costly` | Accounts that forward their credits |
+| `warm_accounts`, `many_ranges`, `shard_flood` | Many recipients of one shard |
+| `heavy_senders`, `greedy_connection` | One sender or connection |
+| `overload`, `costly_overload` | The servers' cores; use `--server-cores 8` |
+| `hostile_traffic` | Expired, duplicate and forged payments |
