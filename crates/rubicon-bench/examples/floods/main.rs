@@ -1,6 +1,6 @@
 //! Floods a local chain that it starts, and measures the servers' memory and an ordinary client's latency.
 //!
-//! `cargo run --release -p rubicon-bench --example floods`; see `docs/reference/performance.md`. The flood and the
+//! `cargo run --release -p rubicon-bench --example floods`; see `docs/reference/benchmarking.md`. The flood and the
 //! ordinary client have the same address. A run fails as soon as a process exceeds 2 GiB.
 
 mod chain;

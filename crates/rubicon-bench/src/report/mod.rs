@@ -33,7 +33,7 @@ use crate::timeline::Timeline;
 use blocks::BlockHistory;
 use histogram::Histogram;
 
-/// The result of a run. `docs/reference/benchmarking.md` defines each field.
+/// The result of a run. `docs/reference/benchmarking.md` gives the method.
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// The workload's name.
