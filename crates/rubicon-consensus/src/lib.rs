@@ -69,6 +69,7 @@ pub use offline::{
     read_stored_block, read_stored_checkpoints, read_stored_notarizations,
 };
 pub use recovery_review::{RecoveryReviewer, RecoveryVerdict};
+pub use schedule::list_first_leaders;
 pub use witness::Witness;
 
 /// What the service runs on.
