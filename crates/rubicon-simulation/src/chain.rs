@@ -4,6 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rubicon_consensus::list_first_leaders;
 use rubicon_ledger::{Account, PaymentsState};
 use rubicon_master::derive_validator_keys;
 use rubicon_replica::DEFAULT_INBOUND_CACHE_BYTES;
@@ -54,6 +55,9 @@ pub struct ChainParameters {
     /// The round trips between sites, with a row and a column for each. Empty means one site without
     /// a label. Validator, collator and history role N are in site N modulo the number of sites.
     pub site_round_trips_ms: Vec<Vec<u64>>,
+    /// If set, the validators are instead assigned to the sites in their leader order, this many at a
+    /// time. Each site then leads that many consecutive views.
+    pub consecutive_site_leader_count: Option<usize>,
 }
 
 impl Default for ChainParameters {
@@ -75,6 +79,7 @@ impl Default for ChainParameters {
             has_separate_archives: false,
             has_controllers: false,
             site_round_trips_ms: Vec::new(),
+            consecutive_site_leader_count: None,
         }
     }
 }
@@ -352,7 +357,11 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
             usize::from(index),
         )
     });
+    let leaders = list_first_leaders(genesis.compute_chain_id(), genesis.config.validators.len());
     let verifiers = (0..genesis.config.validators.len() as u16).flat_map(|validator| {
+        let site_index = (parameters.consecutive_site_leader_count)
+            .zip(leaders.iter().position(|leader| *leader == validator))
+            .map_or(validator.into(), |(count, position)| position / count);
         (0..verifiers_per_validator).map(move |process| {
             let is_assigned = |shard: &ShardId| {
                 genesis.config.shards[shard.index()]
@@ -370,7 +379,7 @@ fn create_topology(genesis: &Genesis, parameters: &ChainParameters) -> Topology 
                 runs_consensus: process == 0,
             };
             let name = format!("verifier-{validator}-{process}");
-            (name, role, usize::from(validator))
+            (name, role, site_index)
         })
     });
     let history_nodes = (parameters.history_roles.iter().enumerate())

@@ -152,6 +152,7 @@ fn draw_parameters(seed: u64) -> ChainParameters {
         has_separate_archives: false,
         has_controllers: seed.is_multiple_of(3),
         site_round_trips_ms: Vec::new(),
+        consecutive_site_leader_count: None,
         shard_count,
         validator_count,
         committee_size: if rng.random_bool(0.3) {

@@ -3,12 +3,15 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use rubicon_consensus::list_first_leaders;
+use rubicon_master::Finality;
 use rubicon_network::Channel;
 use rubicon_network::simulated::DeliveryKind;
-use rubicon_simulation::{ChainParameters, Fault, run_scenario};
+use rubicon_runtime::SimulatedCpu;
+use rubicon_simulation::{ChainParameters, Cluster, Fault, FinalityTimes, Traffic, run_scenario};
 use rubicon_types::NodeId;
 
-use crate::{SOURCE, create_hot_traffic, create_tiny_parameters, warm_up};
+use crate::{SOURCE, assert_event, create_hot_traffic, create_tiny_parameters, warm_up};
 
 fn create_world_parameters(validator_count: u16) -> ChainParameters {
     ChainParameters {
@@ -16,6 +19,89 @@ fn create_world_parameters(validator_count: u16) -> ChainParameters {
         committee_size: validator_count,
         site_round_trips_ms: ChainParameters::create_world_sites(),
         ..create_tiny_parameters()
+    }
+}
+
+/// Each site owns a shard, and a block is final about a tick after its own, as on loaded machines.
+pub(crate) fn create_loaded_world_parameters(validator_count: u16) -> ChainParameters {
+    ChainParameters {
+        shard_count: 5,
+        limits: Default::default(),
+        cpu: SimulatedCpu {
+            core_count: 1,
+            work_per_ms: 15,
+            nominal_work_per_ms: 15,
+        },
+        ..create_world_parameters(validator_count)
+    }
+}
+
+/// The first view of the longest sequence of leaders in `site`. The exclusions are in force by then.
+fn find_longest_leader_run(cluster: &Cluster, site: usize) -> u64 {
+    let (chain, min_view) = (&cluster.chain, 16);
+    let leaders = list_first_leaders(chain.chain_id, chain.parameters.validator_count.into());
+    let is_in_site = |view: &usize| {
+        let node = (chain.topology).find_consensus_node(leaders[(view - 1) % leaders.len()]);
+        chain.get_site(node.unwrap()) == site
+    };
+    let views = (min_view..min_view + leaders.len()).rev();
+    let first_view = views.max_by_key(|&view| (view..).take_while(is_in_site).count());
+    first_view.unwrap() as u64
+}
+
+/// Pauses Oregon one view before its longest sequence of leaders, so that the failover of its shard
+/// needs those views. No shard may then go 3 s without a final block.
+pub(crate) fn assert_failover_within_three_seconds(seed: u64, parameters: ChainParameters) {
+    run_scenario(seed, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let (site, mut times) = (1, FinalityTimes::default());
+        let lost_nodes = cluster.chain.list_site_nodes(site);
+        let first_view = find_longest_leader_run(cluster, site);
+        let master = (cluster
+            .get_node(cluster.chain.list_site_nodes(0)[0])
+            .unwrap())
+        .master;
+        let wait_for_final_view = async |view| {
+            let is_final = || {
+                let head = master.get_block(master.get_state().height).unwrap();
+                let finalization = Finality::decode(&head.proof).unwrap().finalization;
+                finalization.subject.view() >= view
+            };
+            (cluster.wait_until("the view is final", 60_000, is_final)).await;
+        };
+        wait_for_final_view(first_view - 5).await;
+        let pause_site = async {
+            wait_for_final_view(first_view - 2).await;
+            cluster.sleep_ms(100).await;
+            (cluster.inject_fault(&lost_nodes, Fault::Pause, 7_000)).await;
+        };
+        futures::join!(
+            pause_site,
+            cluster.record_finality(&mut times, &lost_nodes, 8_000)
+        );
+        assert_event(cluster, "master view nullified");
+        // A gap is recorded only once it has ended.
+        let lost_entry = cluster.get_master_state().shards[site].clone();
+        assert!(
+            lost_entry.term > 0
+                && lost_entry.header.chain_time_ms + 3_000 > cluster.runtime.now_ms()
+        );
+        let gap_ms = times.list_gaps(&(0..u64::MAX)).get_percentile_ms(100);
+        assert!(
+            gap_ms <= 3_000,
+            "after the loss of a site, a shard has a finality gap of {gap_ms} ms (seed {seed})"
+        );
+    });
+}
+
+/// sites-1: a shuffled order gave Oregon five consecutive views of this genesis.
+#[test]
+fn failover_does_not_wait_for_consecutive_leaders_of_the_lost_site() {
+    let mut parameters = create_loaded_world_parameters(30);
+    // The value only selects the chain id.
+    parameters.limits.max_scanned_messages = 752_126;
+    for seed in 1..=2 {
+        assert_failover_within_three_seconds(seed, parameters.clone());
     }
 }
 

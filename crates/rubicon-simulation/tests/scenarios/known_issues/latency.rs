@@ -6,6 +6,7 @@ use rubicon_types::TICK_MS;
 use super::shard_resumes_within;
 use crate::{
     SOURCE,
+    sites::{assert_failover_within_three_seconds, create_loaded_world_parameters},
     slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
 };
@@ -48,6 +49,19 @@ fn blocks_resume_within_five_seconds_at_the_longest_round_trip() {
             );
             set_round_trip(cluster, 2);
         });
+    }
+}
+
+/// sites-1: the leader order does not read site labels, so an irregular assignment can give a site consecutive views.
+#[test]
+#[should_panic(expected = "after the loss of a site, a shard has a finality gap of")]
+fn failover_is_timely_after_five_consecutive_leaders_of_the_lost_site() {
+    for seed in 1..=8 {
+        let parameters = ChainParameters {
+            consecutive_site_leader_count: Some(5),
+            ..create_loaded_world_parameters(25)
+        };
+        assert_failover_within_three_seconds(seed, parameters);
     }
 }
 
