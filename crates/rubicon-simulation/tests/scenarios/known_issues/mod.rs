@@ -3,6 +3,7 @@
 mod admission;
 mod byzantine;
 mod clocks;
+mod downloads;
 mod latency;
 mod recoveries;
 mod restarts;
