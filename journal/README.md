@@ -70,6 +70,7 @@ A change that replaces a decision's mechanism updates its status.
 | [Consensus vote routing](decisions/consensus/consensus-vote-routing.md) | Votes to the leader, and leader timeouts | Partly superseded: the timeouts by [Anchored timeouts](decisions/consensus/anchored-timeouts.md), the routes between sites by [Site collectors](decisions/consensus/site-collectors.md), and the inclusion duty by [Cumulative votes](decisions/consensus/cumulative-votes.md) |
 | [Cumulative votes](decisions/consensus/cumulative-votes.md) | Tick votes in place of standalone certificates and the inclusion duty | Current |
 | [Early master_ref](decisions/consensus/early-master-ref.md) | Naming a master height before it is final | Current |
+| [The order of the leaders](decisions/consensus/leader-order.md) | Keeping one site from leading consecutive views, without agreed site labels (sites-1) | Current |
 | [Who leads, and for how long](decisions/consensus/leader-schedule.md) | One view per leader, and which validators do not lead | Current |
 | [Lost votes](decisions/consensus/lost-votes.md) | No conflicting vote after a lost disk | Partly superseded: the rule for a stall by [Restored quorum](decisions/recovery/restored-quorum.md), and terms of several views by [Who leads, and for how long](decisions/consensus/leader-schedule.md) |
 | [Master state machine](decisions/consensus/master-state-machine.md) | The vote and follower paths without I/O | Current |
@@ -544,3 +545,5 @@ A change that replaces a decision's mechanism updates its status.
 | Area | Entry |
 |---|---|
 | admission | [known-16: a flood into one shard delays unrelated payments](bugs/0.7.0/admission-flood-delays-unrelated-payments.md) |
+| sites | [sites-2: a failback across regions delays payments to 4.7 s](bugs/0.7.0/sites-slow-failback.md) |
+| sync | [seed-7200589: earlier timeouts lengthen the wait for a silent provider](bugs/0.7.0/sync-timeout-grows-after-timeouts.md) |

@@ -54,7 +54,7 @@ It ran on one machine of 32 cores with a load average of 50 to 170, on several c
 The tests of findings 1 and 2 failed before their fixes. That of finding 3 did not run without its fix.
 
 For finding 5, the code suggests a cause that no run confirmed. Each timeout divides the link's estimated rate by 8, down to 16 bytes/ms, and a bulk request's timeout grows with the inverse of that rate, to a minute or more.
-A cap would also cut off transfers on slow links, so it needs a test that shows the stall first.
+A cap would also cut off transfers on slow links, so it needs a test that shows the stall first. [One now does](../bugs/0.7.0/sync-timeout-grows-after-timeouts.md).
 
 ## Errors of the checker
 

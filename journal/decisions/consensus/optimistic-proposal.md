@@ -107,6 +107,7 @@ So a bare quorum of distant validators costs 40 to 60 ms more than it did, becau
 - **Consecutive leaders of a lost site (sites-1).** In the run on separate machines, Oregon's shards had gaps of 2.6 to 3.9 s, against 2.2 s without optimistic proposals. One validator's log shows five nullified views in a row, all led from Oregon, which stopped the chain for 1.3 s.
   The gaps suggest that the block before them had moved only two of the 13 shards. No view with a live leader was nullified. The schedule prefers central sites, so Oregon led about 30% of the views, and four or five in a row have a chance of under 1%.
   Nullifying all consecutive views of suspected leaders in one round would save about 700 ms of that. It changes the guard, which votes in one view at a time, and was not built. The failback of that run delayed payments to 4.7 s; its cause was not examined.
+  Later entries have [the change of the leader order](leader-order.md), and [that cause](../../bugs/0.7.0/sites-slow-failback.md).
 
 ## Details as of 0.7.0
 
