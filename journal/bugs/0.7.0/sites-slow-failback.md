@@ -21,3 +21,5 @@ So it takes both slow verifiers and slow first messages. The delays were chosen 
 
 **Not built.** A failback could name a future tick, so that the standby finishes its blocks and clients move first. That changes the master state.
 A new owner could skip the tick that has begun, but after a failover that block is what ends the gap.
+
+**Test:** `payments_settle_within_the_target_during_a_failback` is expected to fail.

@@ -1,11 +1,15 @@
 //! Distant peers and slow disks.
 
-use rubicon_simulation::{ChainParameters, Traffic, run_scenario};
-use rubicon_types::TICK_MS;
+use std::time::Duration;
 
-use super::shard_resumes_within;
+use futures::future::join_all;
+use rubicon_client::proto::PaymentStatus;
+use rubicon_simulation::{ChainParameters, Fault, Traffic, run_scenario};
+use rubicon_types::{ShardId, TICK_MS};
+
+use super::{poll_until, shard_resumes_within};
 use crate::{
-    SOURCE,
+    DESTINATION, SOURCE,
     sites::{assert_failover_within_three_seconds, create_loaded_world_parameters},
     slow_restarts::{measure_restarts, set_max_sync_delay, set_round_trip},
     warm_up,
@@ -65,6 +69,50 @@ fn failover_is_timely_after_five_consecutive_leaders_of_the_lost_site() {
     }
 }
 
+/// sites-2: the standby drops a sealed block, and its payments wait behind the returned owner's empty one.
+#[test]
+#[should_panic(expected = "during a failback, a payment is unsettled after 2.5 s")]
+fn payments_settle_within_the_target_during_a_failback() {
+    let mut parameters = create_loaded_world_parameters(15);
+    // Finality then takes over a tick.
+    (
+        parameters.cpu.work_per_ms,
+        parameters.cpu.nominal_work_per_ms,
+    ) = (4, 4);
+    run_scenario(1, parameters, async |cluster| {
+        warm_up(cluster, Traffic::default()).await;
+        let owner = cluster.get_owner(DESTINATION);
+        let site_nodes = cluster.chain.list_site_nodes(cluster.chain.get_site(owner));
+        (cluster.inject_fault(&site_nodes, Fault::Pause, 12_000)).await;
+        let start_slowly = async {
+            let has_returned = || cluster.get_owner(DESTINATION) == owner;
+            (cluster.wait_until("the failback is final", 5_000, has_returned)).await;
+            // This stands for the slow start of new TCP connections.
+            let network = cluster.get_node(owner).unwrap().network;
+            network.set_send_delay(Duration::from_millis(300));
+            cluster.sleep_ms(1_500).await;
+            network.set_send_delay(Duration::ZERO);
+        };
+        let settle_payment = async |index: u64| {
+            cluster.sleep_ms(100 * index).await;
+            let recipient = cluster.chain.get_address(ShardId(3), 2);
+            let payment = cluster.submit_payment(DESTINATION, &[recipient], 1);
+            let is_settled = || cluster.clients.get_answer(payment) == Some(PaymentStatus::Settled);
+            poll_until(cluster, 2_500, is_settled).await
+        };
+        let ((), results) = futures::join!(start_slowly, join_all((0..60).map(settle_payment)));
+        let late_count = results.iter().filter(|is_settled| !**is_settled).count();
+        assert!(
+            late_count < 30,
+            "{late_count} of 60 payments are late, so the load is too high"
+        );
+        assert!(
+            late_count == 0,
+            "during a failback, a payment is unsettled after 2.5 s: {late_count} of 60 are"
+        );
+    });
+}
+
 /// checks-1: syncs that are slower than a tick also delay each restart.
 #[test]
 #[should_panic(expected = "with syncs of up to 700 ms, blocks resume after")]
@@ -98,7 +146,7 @@ fn delay_syncs_of_a_needed_verifier(seed: u64) {
         let verifiers = cluster.chain.list_verifiers(SOURCE);
         cluster.kill_node(verifiers[0]);
         let set_sync_delay = |delay| cluster.get_disk(verifiers[1]).set_sync_delay(delay..=delay);
-        set_sync_delay(std::time::Duration::from_secs(8));
+        set_sync_delay(Duration::from_secs(8));
         cluster.sleep_ms(10_000).await;
         for _ in 0..4 {
             assert!(
