@@ -427,7 +427,7 @@ class Client:
     def watch_feed(
         self, accounts: Iterable[str] | Literal["all"], cursor: str = "", from_time_ms: int = 0
     ) -> Iterator[openapi.FeedPageJson]:
-        """Yield the pages of `docs/integration/feed.md`. After an ApiError, resume from `next_cursor`."""
+        """Yield the pages of the feed. After an ApiError, resume from `next_cursor`."""
         scope = {"all_accounts": True} if accounts == "all" else {"accounts": list(accounts)}
         request = self._create_request("/v1/feed")
         request.data = json.dumps(

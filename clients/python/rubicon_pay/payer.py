@@ -1,4 +1,4 @@
-"""Pays each idempotency key at most once, across crashes and processes (`docs/integration/python.md`)."""
+"""Pays each idempotency key at most once (`docs/integration/idempotency.md`)."""
 
 import asyncio
 import contextlib

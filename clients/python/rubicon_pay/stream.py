@@ -55,7 +55,7 @@ def open_channel(url: str) -> grpc.aio.Channel:
 
 
 class CallLimit:
-    """Keeps calls within a proxy's limit on a request body (`docs/operations/load-balancers.md`)."""
+    """Keeps calls within a proxy's body limit (`docs/operations/load-balancers.md`)."""
 
     def __init__(self) -> None:
         self._max_bytes = float("inf")
