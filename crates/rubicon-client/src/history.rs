@@ -161,6 +161,7 @@ impl Client {
                     let part = self.ask_trace(*shards, servers, &request).await?;
                     trace.entries.extend(part.entries);
                     trace.pending.extend(part.pending);
+                    trace.may_lack_related_entries |= part.may_lack_related_entries;
                     for entry in part.related_entries {
                         if !trace.related_entries.contains(&entry) {
                             trace.related_entries.push(entry);
@@ -185,7 +186,7 @@ impl Client {
         Ok(())
     }
 
-    /// Asks `servers`, which have `shards`, until one has every message to those shards.
+    /// Asks `servers`, which have `shards`, until one has every message to those shards, and every related entry.
     async fn ask_trace(
         &self,
         shards: ShardSet,
@@ -197,8 +198,9 @@ impl Client {
             |mut stub| async move { stub.get_trace(self.create_history_request(request)).await },
             |trace| {
                 let mut pending = trace.pending.iter();
-                (pending.any(|message| self.is_addressed_to(message, shards)))
-                    .then_some(Reverse(trace.entries.len()))
+                let is_incomplete = trace.may_lack_related_entries
+                    || pending.any(|message| self.is_addressed_to(message, shards));
+                is_incomplete.then_some(Reverse((trace.entries.len(), trace.related_entries.len())))
             },
         )
         .await

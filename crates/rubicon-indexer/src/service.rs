@@ -103,11 +103,17 @@ impl Indexer {
         let id = Hash(parse_field("id", &id)?);
         if !pending.is_empty() {
             return self
-                .answer_call(|reader, _| reader.trace_messages(pending))
+                .answer_call(|reader, now_ms| {
+                    Ok(mark_lag(
+                        reader.trace_messages(pending)?,
+                        reader.tip,
+                        now_ms,
+                    ))
+                })
                 .await;
         }
         self.answer_call(move |reader, now_ms| match reader.trace_payment(id)? {
-            Some(trace) => Ok(trace),
+            Some(trace) => Ok(mark_lag(trace, reader.tip, now_ms)),
             None if reader.has_gaps(None)? => {
                 reader.tip.check_lag(now_ms)?;
                 let message =
@@ -172,6 +178,12 @@ fn parse_status_query(tip: &Tip, request: proto::GetStatusRequest) -> Result<Sta
         shard,
         include_evidence: request.include_evidence,
     })
+}
+
+/// A block above a lagging `tip` may have a related entry of `trace`.
+fn mark_lag(mut trace: proto::PaymentTrace, tip: &Tip, now_ms: u64) -> proto::PaymentTrace {
+    trace.may_lack_related_entries |= tip.check_lag(now_ms).is_err();
+    trace
 }
 
 /// The error for something that no indexed block executed. It is `NOT_FOUND` only near the chain's end.

@@ -128,6 +128,7 @@ impl Reader<'_> {
     }
 
     /// Adds the entry of each row of `index` from `min_master_height` on, whose values have the type `T`.
+    /// Marks `trace` if a gap or [`MAX_RELATED_ENTRIES`] may have left one out.
     fn add_related_entries<T: RowValue>(
         &mut self,
         trace: &mut PaymentTrace,
@@ -136,15 +137,18 @@ impl Reader<'_> {
         min_master_height: u64,
     ) -> Result<()> {
         let shard = self.get_shard(account);
+        let tip = self.tip.get_shard(shard)?;
         let locations = self
             .search_blocks(shard, |block| block.master_height >= min_master_height)?
-            ..self.tip.get_shard(shard)?.get_locations().end;
+            ..tip.get_locations().end;
         let prefix = self.encode_prefix(index, account);
-        let rows = self.list_rows::<T>(&prefix, locations, Order::OldestFirst);
-        for row in rows.take(MAX_RELATED_ENTRIES - trace.related_entries.len()) {
+        let mut rows = self.list_rows::<T>(&prefix, locations, Order::OldestFirst);
+        for row in (rows.by_ref()).take(MAX_RELATED_ENTRIES - trace.related_entries.len()) {
             let entry = self.read_entry(account, row?.0)?;
             trace.related_entries.extend(entry.map(|(entry, _)| entry));
         }
+        trace.may_lack_related_entries |= rows.next().transpose()?.is_some()
+            || (tip.gaps.last()).is_some_and(|gap| gap.last_height >= min_master_height);
         Ok(())
     }
 

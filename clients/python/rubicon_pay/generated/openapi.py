@@ -322,6 +322,7 @@ class StatusJson(ResultJson):
 class TraceJson(TypedDict):
     entries: list[EntryJson]
     is_complete: bool
+    may_lack_related_entries: bool
     related_entries: list[EntryJson]
     result: ResultJson
 

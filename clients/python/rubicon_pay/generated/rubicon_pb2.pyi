@@ -594,18 +594,20 @@ class EntryTransfer(_message.Message):
     def __init__(self, recipient: _Optional[bytes] = ..., amount: _Optional[int] = ...) -> None: ...
 
 class PaymentTrace(_message.Message):
-    __slots__ = ("result", "entries", "is_complete", "pending", "related_entries")
+    __slots__ = ("result", "entries", "is_complete", "pending", "related_entries", "may_lack_related_entries")
     RESULT_FIELD_NUMBER: _ClassVar[int]
     ENTRIES_FIELD_NUMBER: _ClassVar[int]
     IS_COMPLETE_FIELD_NUMBER: _ClassVar[int]
     PENDING_FIELD_NUMBER: _ClassVar[int]
     RELATED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
+    MAY_LACK_RELATED_ENTRIES_FIELD_NUMBER: _ClassVar[int]
     result: PaymentResult
     entries: _containers.RepeatedCompositeFieldContainer[LedgerEntry]
     is_complete: bool
     pending: _containers.RepeatedCompositeFieldContainer[PendingMessage]
     related_entries: _containers.RepeatedCompositeFieldContainer[LedgerEntry]
-    def __init__(self, result: _Optional[_Union[PaymentResult, _Mapping]] = ..., entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., is_complete: _Optional[bool] = ..., pending: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., related_entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ...) -> None: ...
+    may_lack_related_entries: bool
+    def __init__(self, result: _Optional[_Union[PaymentResult, _Mapping]] = ..., entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., is_complete: _Optional[bool] = ..., pending: _Optional[_Iterable[_Union[PendingMessage, _Mapping]]] = ..., related_entries: _Optional[_Iterable[_Union[LedgerEntry, _Mapping]]] = ..., may_lack_related_entries: _Optional[bool] = ...) -> None: ...
 
 class GetStatementRequest(_message.Message):
     __slots__ = ("address", "cursor", "limit", "newest_first", "from_time_ms", "to_time_ms", "reference")

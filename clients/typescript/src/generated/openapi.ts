@@ -1095,6 +1095,11 @@ export interface components {
             /** @description Whether no message of the payment is still in flight. */
             is_complete: boolean;
             /**
+             * @description Whether `related_entries` may lack one: there are more than 1,000, or the indexer is lagging or
+             *     lacks later blocks.
+             */
+            may_lack_related_entries: boolean;
+            /**
              * @description The debits of the refunds that name the payment and come from one of its recipients; for an
              *     authorization, its capture or void. At most 1,000.
              */

@@ -216,6 +216,9 @@ pub struct TraceJson {
     /// The debits of the refunds that name the payment and come from one of its recipients; for an
     /// authorization, its capture or void. At most 1,000.
     pub related_entries: Vec<EntryJson>,
+    /// Whether `related_entries` may lack one: there are more than 1,000, or the indexer is lagging or
+    /// lacks later blocks.
+    pub may_lack_related_entries: bool,
 }
 
 impl From<&PaymentTrace> for TraceJson {
@@ -225,6 +228,7 @@ impl From<&PaymentTrace> for TraceJson {
             entries: trace.entries.iter().map(EntryJson::from).collect(),
             related_entries: trace.related_entries.iter().map(EntryJson::from).collect(),
             is_complete: trace.is_complete,
+            may_lack_related_entries: trace.may_lack_related_entries,
         }
     }
 }

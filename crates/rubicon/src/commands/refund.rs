@@ -14,6 +14,8 @@ use crate::send_arguments::{ReferenceArguments, SendArguments};
 
 const MAX_TRACE_ATTEMPTS: u32 = 50;
 const TRACE_RETRY_DELAY: Duration = Duration::from_millis(200);
+const MISSING_REFUNDS_REASON: &str =
+    "may lack an earlier refund: there are over 1,000, or the indexer is lagging or has a gap";
 
 /// The arguments of `rubicon refund`.
 #[derive(clap::Args)]
@@ -85,18 +87,21 @@ async fn find_payer(client: &Client, id: &Hash, account: &Address, amount: u64) 
     Ok(payer)
 }
 
-/// Waits for an indexer that does not have all of the executed payment `id` yet.
+/// Waits for an indexer that does not have all of the executed payment `id` and of its refunds yet.
 async fn fetch_complete_trace(client: &Client, id: &Hash) -> Result<PaymentTrace> {
     let request = GetTraceRequest {
         id: id.0.to_vec().into(),
         ..GetTraceRequest::default()
     };
+    let mut reason = "is incomplete";
     for _ in 0..MAX_TRACE_ATTEMPTS {
         match client.get_trace(&request).await {
+            Ok(trace) if trace.may_lack_related_entries => reason = MISSING_REFUNDS_REASON,
             Ok(trace) if trace.is_complete => return Ok(trace),
             Err(error) if error.code != Code::NotFound => return Err(error.into()),
-            _ => tokio::time::sleep(TRACE_RETRY_DELAY).await,
+            _ => {}
         }
+        tokio::time::sleep(TRACE_RETRY_DELAY).await;
     }
-    bail!("the trace is still incomplete after {MAX_TRACE_ATTEMPTS} requests")
+    bail!("after {MAX_TRACE_ATTEMPTS} requests, the trace {reason}")
 }

@@ -50,10 +50,10 @@ fn format_trace(trace: &TraceJson, currency: Option<&Currency>) -> String {
             entry.height.to_string(),
         ]
     });
-    let note = if trace.is_complete {
-        ""
-    } else {
-        "More messages are in flight."
+    let note = match (trace.is_complete, trace.may_lack_related_entries) {
+        (false, _) => "More messages are in flight.",
+        (true, true) => "Refunds or captures may be missing.",
+        (true, false) => "",
     };
     let related = String::from_iter(trace.related_entries.iter().map(|entry| {
         let action = entry.action.as_deref().unwrap_or_default();

@@ -98,6 +98,45 @@ fn holds_grants_and_controls_work_end_to_end() {
     check_reconfiguration(session);
 }
 
+/// A trace lists at most 1,000 refunds, which all recipients of the payment share.
+#[test]
+fn refund_is_refused_if_the_trace_may_lack_an_earlier_one() {
+    let temporary = tempfile::tempdir().unwrap();
+    let directory = temporary.path();
+    let devnet = &Devnet::start(directory, "--shards 1");
+    let session = &Session { devnet, directory };
+    let [(customer, as_customer), (shop, as_shop)] = [0, 1].map(|index| session.get_party(index));
+    let id = session.send(&format!("pay {as_customer} --to {shop} --amount 2000"));
+    let action = Action::Refund {
+        payment_id: id.parse().unwrap(),
+        recipient: Recipient {
+            address: customer.parse().unwrap(),
+            amount: 1,
+        },
+        grant_id: None,
+    };
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let url = devnet.deployment.get_gateway_url().unwrap();
+        let (client, options) = (Client::connect(url).await.unwrap(), PayOptions::default());
+        let key = read_key_file(&directory.join("chain/accounts/1.key")).unwrap();
+        let refund = |_| client.execute_action(&key, action.clone(), &options, |_| Ok(()));
+        for sent in futures::future::join_all((0..1000).map(refund)).await {
+            assert_eq!(sent.unwrap().result.status(), PaymentStatus::Settled);
+        }
+    });
+    let refund = format!("refund {as_shop} --payment {id} --amount 1000");
+    let last_id = session.send(&refund);
+    wait_until("the last refund is indexed", || {
+        let statement = session.run_json(&format!("statement {shop} --newest-first --limit 1"));
+        statement["entries"][0]["payment_id"] == last_id
+    });
+    session.expect_error(&refund, "may lack an earlier refund");
+    assert_eq!(
+        devnet.get_balance(&customer.parse().unwrap()),
+        "999999999999"
+    );
+}
+
 /// A retry whose earlier payment failed signs a new one, so it must read the chain again.
 #[test]
 fn retry_after_a_failure_repeats_the_checks_of_its_command() {

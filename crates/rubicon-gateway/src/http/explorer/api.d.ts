@@ -36,7 +36,7 @@ interface Entry extends Referenced, StateBlock {
 interface Statement {
   entries: Entry[]; next_cursor: string; has_more: boolean; is_lagging: boolean; chain_time_ms: number; gaps: number[][];
 }
-interface Trace { entries: Entry[]; related_entries: Entry[]; is_complete: boolean }
+interface Trace { entries: Entry[]; related_entries: Entry[]; is_complete: boolean; may_lack_related_entries: boolean }
 interface PaymentStatus extends BlockId {
   status: string; message: string; reason?: string; is_debited: boolean | null; is_credit_unproved?: boolean;
   bounced_transfers?: number[]; fee?: string; superseding_id?: string; last_refusal?: string; payment?: Payment;

@@ -121,6 +121,7 @@ async function loadTrace(id, signal) {
     createEntryTable(trace.entries, currency, "trace"),
     trace.related_entries.length > 0 ? createHeading("Related payments") : "",
     createEntryTable(trace.related_entries, currency, "related"),
+    trace.may_lack_related_entries ? createLine("warning", "Related payments may be missing", ": there are over 1,000, or the indexer lacks blocks.") : "",
   ];
 }
 
