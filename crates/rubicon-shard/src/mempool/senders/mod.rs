@@ -26,7 +26,8 @@ use super::{
 };
 use crate::window::Size;
 
-/// How many ticks of one sender's work may be held.
+/// How many ticks of one sender's work may be held. The lowest sequence numbers have priority, because
+/// the others may wait for them.
 const MAX_HELD_TICKS: u64 = 12;
 /// Above this encoded size of held externals, throttled senders are refused; above twice it, all are.
 const MAX_THROTTLED_BYTES: u64 = 64 << 20;
@@ -174,7 +175,10 @@ impl<X> Senders<X> {
         }
         let sender = self.senders.entry(address).or_default();
         sender.next_sequence = sender.next_sequence.max(final_next_sequence);
-        let is_full = sender.held_work >= MAX_HELD_TICKS.saturating_mul(self.max_sender_work)
+        let max_held_work = MAX_HELD_TICKS.saturating_mul(self.max_sender_work);
+        let is_at_quota = sender.held_work >= max_held_work;
+        let is_successor = |held: &Held<X>| held.candidate.summary.sequence > sequence;
+        let is_full = (is_at_quota && !sender.held.back().is_some_and(is_successor))
             || (sender.wait.is_some() && totals.held_bytes >= MAX_THROTTLED_BYTES);
         let held_index = match sender.find_free_index(sequence, funding, is_full) {
             Ok(index) => index,
@@ -227,6 +231,9 @@ impl<X> Senders<X> {
         match has_gap {
             true => self.gaps.entry(arrived_ms).or_default().push(address),
             false => self.release_held(address, false),
+        }
+        if is_at_quota && let Some(sender) = self.senders.get_mut(&address) {
+            sender.evict_held(max_held_work, &mut self.totals);
         }
         Ok(())
     }
@@ -526,6 +533,15 @@ impl<X> Sender<X> {
         totals.shared_funds.end_reservation(&id, false);
         let submissions = self.forget_pending(pending, totals);
         (totals.rejected).extend(submissions.map(|submission| (submission, rejection)));
+    }
+
+    /// Rejects the last held externals while the others alone have `max_work`. The first one stays.
+    fn evict_held(&mut self, max_work: u64, totals: &mut Totals<X>) {
+        while let Some(index @ 1..) = self.held.len().checked_sub(1)
+            && self.held_work - self.held[index].candidate.get_slot_work() >= max_work
+        {
+            self.reject_held(index, Rejection::Overloaded, totals);
+        }
     }
 
     fn reject_all_held(&mut self, totals: &mut Totals<X>) {

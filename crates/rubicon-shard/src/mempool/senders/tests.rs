@@ -171,6 +171,30 @@ fn busy_sender_is_delayed_in_order_without_delaying_others() {
 }
 
 #[test]
+fn successors_that_fill_the_senders_quota_do_not_keep_out_their_predecessor() {
+    let mut senders = Senders::new(1);
+    (1..=12).for_each(|sequence| add_external(&mut senders, create_strict(sequence, 0)));
+    let mut add_strict = |sequence| add_debit(&mut senders, create_strict(sequence, 0), FEE);
+    assert_eq!(add_strict(13), Err(Rejection::Overloaded));
+    assert_eq!(add_strict(0), Ok(()));
+    assert_eq!(take_sequences(&mut senders), [0]);
+    assert_eq!(take_rejections(&mut senders), []);
+}
+
+#[test]
+fn lower_sequence_numbers_evict_the_highest_beyond_the_senders_quota() {
+    let mut senders = Senders::new(1);
+    for sequence in (1..=14).rev() {
+        add_external(&mut senders, create_external(10 * sequence));
+    }
+    let expected = [140, 130].map(|sequence| (sequence, Rejection::Overloaded));
+    assert_eq!(take_rejections(&mut senders), expected);
+    assert_eq!(senders.pending_count(), 12);
+    senders.release_gaps(MonotonicMs::from_origin(1));
+    assert_eq!(take_sequences(&mut senders), [10]);
+}
+
+#[test]
 fn expired_sequence_number_can_be_replaced() {
     let mut senders = Senders::new(100);
     add_external(&mut senders, create_strict(0, 1));
