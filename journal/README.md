@@ -264,6 +264,7 @@ A change that replaces a decision's mechanism updates its status.
 
 | Entry | Subject |
 |---|---|
+| [Code reading before the release of 0.7.0](reviews/code-reading-before-the-release-of-0.7.0.md) | The index, refunds, idempotency, the relay, tokens, the upgrade's lock and optimistic proposals, read for losses |
 | [check-7: the documents contradicted each other, and promised less than the requirements](reviews/contradictions-in-the-manual.md) | The pages against each other, and against the requirements |
 | [Independent check of 0.7.0](reviews/independent-check-of-0.7.0.md) | Sites, delegated actions, saved states, the upgrade and the feed, checked from outside |
 | [Independent check](reviews/independent-check.md) | A checker written from the documents alone |
@@ -545,5 +546,7 @@ A change that replaces a decision's mechanism updates its status.
 | Area | Entry |
 |---|---|
 | admission | [known-16: a flood into one shard delays unrelated payments](bugs/0.7.0/admission-flood-delays-unrelated-payments.md) |
+| admission | [quota-1: a sender's later payments kept out the one that they waited for](bugs/0.7.0/admission-successors-fill-the-quota.md) |
+| clients | [refunds-1: `rubicon refund` returned more than the payment](bugs/0.7.0/clients-refund-beyond-the-trace.md) |
 | sites | [sites-2: a failback across regions delays payments to 4.7 s](bugs/0.7.0/sites-slow-failback.md) |
 | sync | [seed-7200589: earlier timeouts lengthen the wait for a silent provider](bugs/0.7.0/sync-timeout-grows-after-timeouts.md) |
