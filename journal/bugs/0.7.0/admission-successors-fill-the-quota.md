@@ -12,3 +12,4 @@ So it refused n as `overloaded`, and then n + 1 for its gap. The next round was 
 **Fix.** At the quota, the owner accepts a payment that precedes a held one. It then refuses the highest held ones as `overloaded`, until the bound holds again.
 
 **Tests,** which failed before: `successors_that_fill_the_senders_quota_do_not_keep_out_their_predecessor` and `lower_sequence_numbers_evict_the_highest_beyond_the_senders_quota`.
+The stress run stalled after 57 payments without the fix. With it, 402 payments each took at most 1.9 s. That is one run of each.
