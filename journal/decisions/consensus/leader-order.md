@@ -56,6 +56,13 @@ A second reader found no safety rule that reads the order, and two costs:
 - A small set has few strides. Byzantine validators at suitable indexes can then lead consecutive views in many epochs. That affects only liveness, and a quorum assigns the indexes.
 - With 4 or 8 equal sites, one site leads every eighth view, so it has all distant recipients of a sync statement. The four near ones cover its loss.
 
+An ordinary loss costs the same. `finality_times world --validators 20 --shards 5 --work-per-ms 15`, with one run each for Virginia, Oregon and Frankfurt:
+
+| Payment p99, ms | Steady | While it fails | Down | While it returns | Longest gap |
+|---|---|---|---|---|---|
+| Shuffled | 1,687 | 2,369 to 2,859 | 1,827 to 1,842 | 1,687 to 1,691 | 1,931 |
+| With the stride | 1,680 | 2,215 to 2,439 | 1,829 to 1,839 | 1,690 to 1,692 | 1,891 |
+
 ## Tests
 
 | Test | With the shuffled order |
