@@ -43,16 +43,16 @@ class FaultInjector:
         """Runs random rounds, and one quorum restore after a third of the traffic."""
         start_s, duration_s = time.monotonic(), self.parameters.duration_s
         quiet_period_s = 2 if self.parameters.is_short else QUIET_PERIOD_S
-        has_recovered = has_minority_ahead = False
+        has_recovered = False
+        stepped: list[Node] = []
+        offset_ms = 0
         while not has_recovered or time.monotonic() + 2 * QUIET_PERIOD_S < start_s + duration_s:
             for node in self.nodes:
                 node.back_up_data()
             if not has_recovered and time.monotonic() > start_s + duration_s / 3:
                 start_ms = get_time_ms()
-                restore_and_recover(self.chain_directory, self.replicas, self.random)
-                if has_minority_ahead:
-                    # clocks-4: a recovery resumes at the wall clocks, on which no quorum agrees.
-                    self.step_clocks([], 0)
+                wiped = restore_and_recover(self.chain_directory, self.replicas, self.random)
+                self.correct_blocking_clocks(stepped, offset_ms, wiped)
                 self.writer.write_event("fault", action="quorum_restore", start_ms=start_ms)
                 has_recovered = True
             else:
@@ -60,7 +60,6 @@ class FaultInjector:
                 stepped = self.random.sample(self.replicas, count)
                 offset_ms = self.random.choice(CLOCK_STEPS_MS)
                 self.step_clocks(stepped, offset_ms)
-                has_minority_ahead = offset_ms > 0 and 0 < count < len(self.replicas)
                 if self.parameters.member_changes:
                     self.run_round_with_change()
                 elif self.parameters.sites:
@@ -105,6 +104,21 @@ class FaultInjector:
         for node in self.replicas:
             (node.directory / "clock_offset_ms").write_text(str(offset_ms * (node in stepped)))
         self.writer.write_event("clock_step", nodes=[n.name for n in stepped], offset_ms=offset_ms)
+
+    def correct_blocking_clocks(
+        self, stepped: list[Node], offset_ms: int, wiped: list[Node]
+    ) -> None:
+        """Corrects the fewest clocks with which a quorum agrees on the time after a recovery.
+
+        clocks-4: a validator uses its wall clock if that is ahead, or if it is in `wiped`. Over
+        `max_faulty_count` wrong ones block the chain, unless they are ahead and form a quorum.
+        """
+        validators = [node for node in self.replicas if node.role == "verifier"]
+        wrong = [node for node in (validators if offset_ms > 0 else wiped) if node in stepped]
+        max_faulty_count = (len(validators) - 1) // 3
+        is_quorum_ahead = offset_ms > 0 and len(wrong) >= len(validators) - max_faulty_count
+        if (corrected := wrong[max_faulty_count:]) and not is_quorum_ahead:
+            self.step_clocks([node for node in stepped if node not in corrected], offset_ms)
 
     def wait_until_ready(self) -> None:
         for node in self.nodes:

@@ -20,16 +20,21 @@ def is_awaiting_confirmation(node: Node) -> bool:
 
 def restore_and_recover(
     chain_directory: Path, replicas: list[Node], generator: random.Random
-) -> None:
+) -> list[Node]:
     """Requires the restored validators to wait, and the recovery to drop no final block.
 
-    The collators keep their disks, so every final block survives.
+    The collators keep their disks, so every final block survives. Returns the wiped validators.
     """
     verifiers = [node for node in replicas if node.role == "verifier"]
     restored = generator.sample(verifiers, 2 * len(verifiers) // 3 + 1)
+    wiped = []
     for node in restored:
         node.kill_process()
-        generator.choice([node.restore_data, node.restore_data, node.erase_data])()
+        if generator.choice([False, False, True]):
+            node.erase_data()
+            wiped.append(node)
+        else:
+            node.restore_data()
     time.sleep(1)
     for node in verifiers:
         node.kill_process()
@@ -50,3 +55,4 @@ def restore_and_recover(
         subprocess.run(command, cwd=chain_directory, stdout=log, stderr=log, check=True)
     for node in replicas:
         node.start_process()
+    return wiped

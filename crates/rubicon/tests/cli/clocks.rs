@@ -149,10 +149,9 @@ mod known_issues {
 
     use super::*;
 
-    /// clocks-4: each validator resumes at the later of its two clocks, so no quorum agrees on the time.
-    #[test]
-    #[should_panic(expected = "a recovery does not resume while two wall clocks of four are ahead")]
-    fn recovery_resumes_although_two_wall_clocks_are_ahead() {
+    /// Recovers with `offset_ms` on the wall clocks of two validators, and returns whether the chain
+    /// resumes before they are corrected. It must resume afterwards.
+    fn recover_with_two_wrong_clocks(offset_ms: i64, is_wiped: bool) -> bool {
         let temporary = TempDir::new().unwrap();
         let cluster = start_cluster(temporary.path());
         let supervisor = &cluster.supervisor;
@@ -162,7 +161,10 @@ mod known_issues {
         for index in 0..2 {
             let validator = deployment.topology.find_consensus_node(index).unwrap();
             let directory = deployment.get_node_directory(validator);
-            fs::write(directory.join("clock_offset_ms"), DAY_MS.to_string()).unwrap();
+            fs::write(directory.join("clock_offset_ms"), offset_ms.to_string()).unwrap();
+            if is_wiped {
+                fs::remove_dir_all(directory.join("data")).unwrap();
+            }
         }
         run_command(&deployment.directory, "recover resume");
         supervisor.start_all().unwrap();
@@ -170,9 +172,26 @@ mod known_issues {
         set_clock_offsets(supervisor, 0);
         supervisor.wait_until_ready(TIMEOUT).unwrap();
         settle_payment(supervisor);
+        has_resumed
+    }
+
+    /// clocks-4: each validator resumes at the later of its two clocks, so no quorum agrees on the time.
+    #[test]
+    #[should_panic(expected = "a recovery does not resume while two wall clocks of four are ahead")]
+    fn recovery_resumes_although_two_wall_clocks_are_ahead() {
         assert!(
-            has_resumed,
+            recover_with_two_wrong_clocks(DAY_MS, false),
             "a recovery does not resume while two wall clocks of four are ahead"
+        );
+    }
+
+    /// clocks-4: a wiped validator has only its wall clock, and proposes no time before the last block.
+    #[test]
+    #[should_panic(expected = "a recovery does not resume while two wiped validators are behind")]
+    fn recovery_resumes_although_two_wiped_validators_are_behind() {
+        assert!(
+            recover_with_two_wrong_clocks(-DAY_MS, true),
+            "a recovery does not resume while two wiped validators are behind"
         );
     }
 }
