@@ -1,11 +1,14 @@
 //! Drives the SDK's `CreditTracker`, which follows the clients' debits to settlement.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use rubicon_admission::{Admission, EvidenceError, OUTCOME_WINDOW_MS};
 use rubicon_client::evidence::CreditQuery;
 use rubicon_ledger::PaymentsApplication;
-use rubicon_types::{CreditSet, SearchStep, SettlementProof, SettlementSearch, ShardId, TICK_MS};
+use rubicon_store::Store;
+use rubicon_types::{
+    CreditSet, NodeId, SearchStep, SettlementProof, SettlementSearch, ShardId, TICK_MS,
+};
 
 use crate::{
     Cluster,
@@ -14,6 +17,8 @@ use crate::{
 
 /// The SDK's. Across regions, a collator needs over 2 s to find that no peer has a pruned block.
 const PROOF_TIMEOUT: Duration = Duration::from_secs(4);
+/// The kind of a block's log record in `rubicon-replica`.
+const BLOCK_KIND: u8 = 17;
 
 impl Cluster {
     pub(crate) async fn settle_payments(self) {
@@ -77,6 +82,7 @@ impl Cluster {
         let collator = self.choose_item(&self.chain.list_collators(query.shard));
         let admission = (self.get_node(collator)?.admissions).find_admission(query.shard)?;
         let corrupted_count = self.history.count_corrupted_shard_data(collator);
+        let replica_corrupted_count = self.count_corrupted_replica_data(query.shard);
         let call = admission.prove_settlement(query.set.clone());
         match self.runtime.timeout(PROOF_TIMEOUT, call).await? {
             Ok(evidence) => {
@@ -89,9 +95,14 @@ impl Cluster {
             Err(_) if self.history.count_corrupted_shard_data(collator) > corrupted_count => None,
             Err(EvidenceError::Pruned(_)) => {
                 let proof = self.search_history(query)?;
+                // A Byzantine replica with the last copy of a block can deny it, and serve it later.
+                let may_be_withheld = self.count_corrupted_replica_data(query.shard)
+                    > replica_corrupted_count
+                    && !self.has_honest_copies(query.shard, &proof);
                 let check = can_serve_proof(&admission, &proof);
                 assert!(
-                    self.runtime.timeout(CALL_TIMEOUT, check).await != Some(true),
+                    self.runtime.timeout(CALL_TIMEOUT, check).await != Some(true)
+                        || may_be_withheld,
                     "a collator reports as pruned the blocks that it has: {query:?}"
                 );
                 self.events
@@ -101,6 +112,31 @@ impl Cluster {
             }
             Err(_) => None,
         }
+    }
+
+    fn list_replicas(&self, shard: ShardId) -> impl Iterator<Item = NodeId> {
+        (self.chain.list_collators(shard).into_iter()).chain(self.chain.list_verifiers(shard))
+    }
+
+    fn count_corrupted_replica_data(&self, shard: ShardId) -> u64 {
+        (self.list_replicas(shard))
+            .map(|id| self.history.count_corrupted_shard_data(id))
+            .sum()
+    }
+
+    /// Whether each block of `proof` is in the log of a replica whose shard data was never corrupted.
+    fn has_honest_copies(&self, shard: ShardId, proof: &SettlementProof) -> bool {
+        let heights: BTreeSet<u64> = (self.list_replicas(shard))
+            .filter(|&id| self.history.count_corrupted_shard_data(id) == 0)
+            .filter_map(|id| {
+                let disk = Arc::new(self.get_disk(id).fork_durable());
+                Store::open_read_only(disk, self.chain.chain_id).ok()
+            })
+            .flat_map(|(_, records)| records)
+            .filter(|(key, _)| (key.kind, key.shard) == (BLOCK_KIND, shard.0))
+            .map(|(key, _)| key.height)
+            .collect();
+        (proof.blocks.iter()).all(|block| heights.contains(&block.header.height))
     }
 
     /// Does the work of an indexer, which the simulation does not run.
