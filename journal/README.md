@@ -332,7 +332,7 @@ A change that replaces a decision's mechanism updates its status.
 | cli | [clients-3: `pay` pays and exits with 1](bugs/0.6.0/cli-unprinted-result.md) |
 | cli | [follow-1: a following command never saved its epochs](bugs/0.6.0/cli-unsaved-epochs.md) |
 | cli | [wallets-2: `--prepare` advised a number that a key change cannot use](bugs/0.6.0/cli-unusable-key-change-number.md) |
-| clock | [seeds-2: chain time resumes ahead after a corrected clock and a power loss (open)](bugs/0.6.0/clock-ahead-after-a-power-loss.md) |
+| clock | [seeds-2: chain time resumes ahead after a corrected clock and a power loss (fixed in 0.7.0)](bugs/0.6.0/clock-ahead-after-a-power-loss.md) |
 | clock | [seed-721640: one validator's early chain clock keeps two others from starting (open)](bugs/0.6.0/clock-early-clock-blocks-a-start.md) |
 | clock | [quorums-1: an owner that had kept the right time executed an expired payment](bugs/0.6.0/clock-expired-payment-after-a-clock-step.md) |
 | clock | [readers3-1: a term that started after a step back of the clock executed an expired payment](bugs/0.6.0/clock-expired-payment-in-a-new-term.md) |

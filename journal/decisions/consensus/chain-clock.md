@@ -71,7 +71,7 @@ After a reboot, a validator first asks the processes that may have kept running,
 | What still runs | Its estimate |
 |---|---|
 | One of its own verifiers | That process's chain clock |
-| A validator, or over half of the collators, within 1 s of its wall clock plus the lead that its chain clock had before the reboot | That sum |
+| A validator, or over half of the collators, within 1 s of its wall clock plus the lead that its chain clock had before the reboot, and no nearer to its wall clock alone | That sum |
 | Over half of the collators, 1 to 5 s ahead of the estimate | Their time |
 | The same, further ahead | It proposes nothing, and logs `collator_lead_s`. Collators may be Byzantine, so it does not adopt their time |
 

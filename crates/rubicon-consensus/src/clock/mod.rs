@@ -112,8 +112,7 @@ impl Clock {
         let (runtime, now_us) = (&self.runtime, self.runtime.now_us());
         let head_time_us = get_head_time_us(&self.chain);
         let wall_clock_us = subtract_us(runtime.read_wall_clock_us(), now_us);
-        let shifted_wall_clock_us =
-            (self.previous_record).map(|record| wall_clock_us.saturating_add(record.lead_us));
+        let lead_us = self.previous_record.map(|record| record.lead_us);
         let running = self.running_clocks.lock().clone().unwrap_or_default();
         // The record may be from a backup, and a recovery's plan judges expiry by the wall clock.
         let min_previous_us = if self.is_recovering() {
@@ -124,7 +123,7 @@ impl Clock {
         LocalTimes {
             wall_clock_us,
             previous_clock_us: (self.read_previous_clock_us())
-                .or_else(|| running.select_clock_us(shifted_wall_clock_us))
+                .or_else(|| running.select_clock_us(wall_clock_us, lead_us))
                 .map(|offset_us| offset_us.max(min_previous_us)),
             collator_clock_us: running.collator_us,
             last_block_us: (head_time_us > 0).then(|| subtract_us(head_time_us, now_us)),

@@ -55,13 +55,19 @@ pub(super) struct RunningClocks {
 }
 
 impl RunningClocks {
-    /// The chain clock that the validator continues, if it can trust one. `shifted_wall_clock_us` is
-    /// its wall clock plus the chain clock's lead in its previous run. That counts only if a running
-    /// clock agrees, because the reboot may have corrected the wall clock.
-    pub fn select_clock_us(&self, shifted_wall_clock_us: Option<i64>) -> Option<i64> {
-        let others_us = self.validators_us.iter().copied().chain(self.collator_us);
-        (self.verifier_us)
-            .or(shifted_wall_clock_us.filter(|&time_us| count_supporters(others_us, time_us) > 0))
+    /// The chain clock that the validator continues, if it can trust one. `lead_us` is the chain
+    /// clock's lead over the wall clock in its previous run. The wall clock may have been corrected
+    /// since, so that lead counts only if a running clock agrees with it, and better than without it.
+    pub fn select_clock_us(&self, wall_clock_us: i64, lead_us: Option<i64>) -> Option<i64> {
+        let is_supported = |&shifted_us: &i64| {
+            let others_us = self.validators_us.iter().copied().chain(self.collator_us);
+            let nearer_us = others_us.filter(|other_us| {
+                other_us.abs_diff(shifted_us) <= other_us.abs_diff(wall_clock_us)
+            });
+            count_supporters(nearer_us, shifted_us) > 0
+        };
+        let shifted_us = lead_us.map(|lead_us| wall_clock_us.saturating_add(lead_us));
+        self.verifier_us.or(shifted_us.filter(is_supported))
     }
 }
 
@@ -342,8 +348,9 @@ mod tests {
             validators_us: vec![DAY_US],
             ..RunningClocks::default()
         };
-        let selected_us = [0, DAY_US + 9].map(|time_us| clocks.select_clock_us(Some(time_us)));
+        let selected_us = [0, DAY_US + 9].map(|lead_us| clocks.select_clock_us(0, Some(lead_us)));
         assert_eq!(selected_us, [None, Some(DAY_US + 9)]);
+        assert_eq!(clocks.select_clock_us(DAY_US, Some(814_000)), None);
     }
 
     #[test]

@@ -240,6 +240,27 @@ fn partial_reboot_continues_a_chain_clock_that_differs_from_the_wall_clocks() {
     }
 }
 
+/// seeds-2: the rebooted validators saved a lead over their wall clocks before those were corrected.
+#[test]
+fn lead_over_a_corrected_wall_clock_does_not_survive_a_reboot() {
+    for step_ms in [-814, 814] {
+        run_scenario(1, ChainParameters::default(), async |cluster| {
+            warm_up(cluster, Traffic::default()).await;
+            let verifiers = &cluster.chain.list_verifiers(SOURCE)[..3];
+            step_clocks(cluster, verifiers, step_ms);
+            cluster.sleep_ms(3_000).await;
+            step_clocks(cluster, verifiers, -step_ms);
+            cluster.inject_fault(verifiers, Fault::PowerLoss, 300).await;
+            settle_payment(cluster, RESUME_TIMEOUT_MS).await;
+            for &id in verifiers {
+                let chain_clock_ms = cluster.get_runtime(id).unwrap().now_ms();
+                let error_ms = chain_clock_ms.abs_diff(cluster.runtime.now_ms());
+                assert!(error_ms < 50, "the chain clock is off by {error_ms} ms");
+            }
+        });
+    }
+}
+
 #[test]
 fn sides_of_a_partition_do_not_follow_their_wall_clocks_apart() {
     run_scenario(11, ChainParameters::default(), async |cluster| {
