@@ -1,4 +1,7 @@
-"""What one message does to its account, by the rules of docs/internals/protocol.md and docs/integration/money.md."""
+"""What one message does to its account, by the documented rules.
+
+See docs/internals/protocol.md and docs/integration/money.md.
+"""
 
 import struct
 from dataclasses import dataclass, field

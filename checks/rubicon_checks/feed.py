@@ -1,4 +1,4 @@
-"""Records the feed of all accounts and the relay's webhooks, and checks both. See docs/integration/feed.md."""
+"""Records and checks the feed and the relay's webhooks. See docs/integration/feed.md."""
 
 import base64
 import json

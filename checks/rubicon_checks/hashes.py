@@ -1,4 +1,4 @@
-"""Recomputes a header's hashes from the replay, as docs/reference/block-format.md specifies them."""
+"""Recomputes a header's hashes from the replay. See docs/reference/block-format.md."""
 
 import struct
 from collections import defaultdict

@@ -1,4 +1,4 @@
-"""Replays the exported blocks by the rules of docs/internals/protocol.md, and checks each message."""
+"""Replays the exported blocks, and checks each message. See docs/internals/protocol.md."""
 
 from bisect import bisect_right
 from collections import defaultdict, deque

@@ -1,4 +1,4 @@
-"""Checks the block that each read names, its age, and the supply. See docs/integration/proofs.md."""
+"""Checks each read's block and age, and the supply. See docs/integration/proofs.md."""
 
 from collections.abc import Mapping
 

@@ -1,4 +1,4 @@
-"""Restores a quorum of a local chain's validators from backups, and follows docs/operations/recovery.md."""
+"""Restores a quorum of validators from backups, and follows docs/operations/recovery.md."""
 
 import random
 import subprocess
