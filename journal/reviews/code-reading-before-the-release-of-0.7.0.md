@@ -21,10 +21,11 @@ It looked for losses and wrong answers. Everything under "What holds" was read, 
 | The address file and its cache (69f699dd) | Probes, read-ahead and refills change no content. A wrong address passes its 32-bit key with a probability of about 2^-32, and the scrub compares hashes. Unchecked reads end in a batch's hash or a query's fingerprint |
 | Saved states and sync | A manifest, a collected record and a chain of records each end at a final header. Chunks are kept across manifests only if their hashes are equal. Pruning waits for a saved state |
 | The Python and TypeScript payers | A payment is replaced only on the void result of the id that is still stored. A draft is never sent before its commit. An execution updates only the row with its id |
-| The command line's journal | A new sequence number needs a proof from this process for the last one. A replacement keeps the number and the expiry |
+| The command line's journal and batch payer | A new sequence number needs a proof from this process for the last one. A replacement keeps the number |
 | The feed and the relay | A page of a dropped epoch is discarded. A retraction's `retry_cursor` precedes it, and any other page's covers its entries. PostgreSQL changes the cursor, the retraction and the rows in one transaction, only if the cursor is the expected one |
 | Read tokens | Each call that returns accounts, payments or blocks authenticates within its handler, on gateways, collators and indexers. Every API port has its topology, and a change of members keeps `read_token_keys` |
 | The upgrade's lock | A commitment needs this plan's local approval and the lock, under the directory's `flock`. Copies of abandoned approvals can start a commitment, but give no quorum of commitments. `abandon` refuses after a local one |
+| The conversion | An old state is used only after its root has matched. Every slice from a destination's oldest open master height on is required, and runs before the last block |
 | Optimistic proposals (02d71a8c) | A validator accepts a proposal only once it has stored each optimistic header's hash. Receipts decide only what a leader proposes |
 
 ## Changes by others
@@ -32,6 +33,9 @@ It looked for losses and wrong answers. Everything under "What holds" was read, 
 | Change | Checked |
 |---|---|
 | The leaders' stride | The order is still a permutation that only the epoch id and the count decide, and no safety rule reads it. A small set has few strides, so validators with chosen indexes can lead consecutive views in each epoch. With 4 or 8 sites, a statement's distant recipients share a site; its four near ones do not |
+| A saved clock lead (seeds-2) | The new rule only discards a lead in more cases, and then uses a wall clock to which the running clock is nearer |
+| The simulation's check of `pruned` | It excuses a denial only if a replica's data was corrupted during the query, and no honest replica has the blocks |
+| The checker's clock corrections | Stricter for clocks that are ahead. The new correction of wiped validators that are behind has an expected failure |
 
 ## Two large files
 
@@ -39,5 +43,5 @@ It looked for losses and wrong answers. Everything under "What holds" was read, 
 
 ## Not covered
 
-The conversion of old states and messages, the batch payer, the SDKs' synchronous wrappers and the TypeScript stream, the indexer's cursors and migration, and the admin port.
+The decoders of old formats, the upgrade's writes to the archive, the TypeScript payer's outer class, the indexer's migration, and the admin port.
 No relay ran against PostgreSQL for this review.
