@@ -35,7 +35,7 @@ It looked for losses and wrong answers. Everything under "What holds" was read, 
 | The leaders' stride | The order is still a permutation that only the epoch id and the count decide, and no safety rule reads it. A small set has few strides, so validators with chosen indexes can lead consecutive views in each epoch. With 4 or 8 sites, a statement's distant recipients share a site; its four near ones do not |
 | A saved clock lead (seeds-2) | The new rule only discards a lead in more cases, and then uses a wall clock to which the running clock is nearer |
 | The simulation's check of `pruned` | It excuses a denial only if a replica's data was corrupted during the query, and no honest replica has the blocks |
-| The checker's clock corrections | Stricter for clocks that are ahead. The new correction of wiped validators that are behind has an expected failure |
+| The checker's clock corrections | Stricter for clocks that are ahead. The new correction of wiped validators that are behind has an expected failure. **Weaker, and accepted:** if a quorum's clocks are ahead, it corrects them before the recovery, because chain time would resume ahead, as documented. Adding that offset to the rule for early answers would have kept the case |
 
 ## Two large files
 
