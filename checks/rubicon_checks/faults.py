@@ -51,8 +51,7 @@ class FaultInjector:
                 node.back_up_data()
             if not has_recovered and time.monotonic() > start_s + duration_s / 3:
                 start_ms = get_time_ms()
-                wiped = restore_and_recover(self.chain_directory, self.replicas, self.random)
-                self.correct_blocking_clocks(stepped, offset_ms, wiped)
+                self.run_recovery(stepped, offset_ms)
                 self.writer.write_event("fault", action="quorum_restore", start_ms=start_ms)
                 has_recovered = True
             else:
@@ -105,20 +104,23 @@ class FaultInjector:
             (node.directory / "clock_offset_ms").write_text(str(offset_ms * (node in stepped)))
         self.writer.write_event("clock_step", nodes=[n.name for n in stepped], offset_ms=offset_ms)
 
-    def correct_blocking_clocks(
-        self, stepped: list[Node], offset_ms: int, wiped: list[Node]
-    ) -> None:
-        """Corrects the fewest clocks with which a quorum agrees on the time after a recovery.
-
-        clocks-4: a validator uses its wall clock if that is ahead, or if it is in `wiped`. Over
-        `max_faulty_count` wrong ones block the chain, unless they are ahead and form a quorum.
-        """
+    def run_recovery(self, stepped: list[Node], offset_ms: int) -> None:
+        """Restores a quorum and recovers, with as many wrong wall clocks as a recovery allows."""
         validators = [node for node in self.replicas if node.role == "verifier"]
-        wrong = [node for node in (validators if offset_ms > 0 else wiped) if node in stepped]
         max_faulty_count = (len(validators) - 1) // 3
-        is_quorum_ahead = offset_ms > 0 and len(wrong) >= len(validators) - max_faulty_count
-        if (corrected := wrong[max_faulty_count:]) and not is_quorum_ahead:
-            self.step_clocks([node for node in stepped if node not in corrected], offset_ms)
+
+        def correct_excess_clocks(nodes: list[Node]) -> None:
+            if corrected := [node for node in nodes if node in stepped][max_faulty_count:]:
+                stepped[:] = [node for node in stepped if node not in corrected]
+                self.step_clocks(stepped, offset_ms)
+
+        ahead = [node for node in validators if node in stepped and offset_ms > 0]
+        if len(ahead) >= len(validators) - max_faulty_count:
+            # Chain time would resume at this quorum's wall clocks, as documented, and stay ahead.
+            correct_excess_clocks(ahead)
+        wiped = restore_and_recover(self.chain_directory, self.replicas, self.random)
+        # clocks-4: a validator uses its wall clock if that is ahead, or if it has lost its data.
+        correct_excess_clocks(ahead if offset_ms > 0 else wiped)
 
     def wait_until_ready(self) -> None:
         for node in self.nodes:
