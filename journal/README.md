@@ -279,6 +279,7 @@ A change that replaces a decision's mechanism updates its status.
 | [Review of the leader rotation](reviews/review-of-leader-rotation.md) | The safety argument, checked against the code |
 | [Review of saved states, catch-up and private reads](reviews/review-of-state-and-sync.md) | Two leaks of private reads, and two storage faults |
 | [Review of version 5 groundwork](reviews/review-of-version-5-groundwork.md) | A second reading of the signature kernel, the upgrade, archive copies and drills |
+| [Second independent check of 0.7.0](reviews/second-independent-check-of-0.7.0.md) | The promises under load and faults, 2,000 new seeds, the large models, fuzzing and every old bug's case |
 | [Random seeds after the changes for sites](reviews/seeds-with-sites.md) | 1,323 new seeds after the changes for version 5, and one wrong check |
 
 ## Bugs
