@@ -36,6 +36,7 @@ It looked for losses and wrong answers. Everything under "What holds" was read, 
 | A saved clock lead (seeds-2) | The new rule only discards a lead in more cases, and then uses a wall clock to which the running clock is nearer |
 | The simulation's check of `pruned` | It excuses a denial only if a replica's data was corrupted during the query, and no honest replica has the blocks |
 | The checker's clock corrections | Stricter for clocks that are ahead. The new correction of wiped validators that are behind has an expected failure. **Weaker, and accepted:** if a quorum's clocks are ahead, it corrects them before the recovery, because chain time would resume ahead, as documented. Adding that offset to the rule for early answers would have kept the case |
+| The gateway's parsers and direct calls | The table parser accepts only addresses that the library accepts, and falls back to it. The caller is current in both parts of a handler, so tokens still apply. HTTP/1 still queues its charged chunks without a copy |
 
 ## Two large files
 
