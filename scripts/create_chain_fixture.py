@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Create a killed chain of a release from 0.3.0 to 0.6.0, which the upgrade tests start from.
+"""Create a killed chain of a release from 0.3.0 on, which the tests of stored data start from.
 
 Usage: scripts/create_chain_fixture.py RUBICON crates/rubicon/tests/fixtures/chain-RELEASE.tar.xz
 
@@ -23,8 +23,13 @@ archive then also holds:
     payouts.csv      A batch that was killed, with its journal. Some rows are journaled as settled,
                      some executed afterwards, and the others are signed but in no block.
     client-state/    The command line's state directory, with an idempotency key.
+
+From release 0.7.0 on, the chain also has holds, a grant and a frozen account. Its replicas have
+pruned their logs, and validators 0 to 2 restart from a snapshot, an address file and a change file.
 """
 
+import contextlib
+import itertools
 import json
 import os
 import shutil
@@ -40,7 +45,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from rubicon_pay import Client, Payment, read_key_file
+from rubicon_pay import Client, Payment, encode_address, read_key_file
+from rubicon_pay.addresses import check_public_key
 
 FIRST_PORT = 13700
 API_URL = f"http://127.0.0.1:{FIRST_PORT}"
@@ -50,10 +56,19 @@ OPENING_BALANCE = 1_000_000
 ACCOUNT_SHARDS = {"payer": 0, "payee": 1, "closed": 1, "forwarder": 1, "target": 0, "hot": 1}
 # The further accounts of a chain that has reconfiguration.
 LATER_ACCOUNT_SHARDS = {"issuer": 0, "fees": 1, "keyed": 1, "batch_payer": 0}
+# The further accounts of a chain of protocol version 5.
+VERSION_5_ACCOUNT_SHARDS = {"controller": 0, "customer": 0, "merchant": 1, "frozen": 1}
+# Enough that the snapshot of shard 0 is not replaced after each change file.
+IDLE_ACCOUNT_COUNT = 8000
+# The accounts whose payments fill the logs.
+FILLER_ACCOUNT_SHARDS = {f"filler_{index}": 0 for index in range(4)}
+MAX_FILLER_PAYMENTS = 200
 JOINED_HOST = "joined"
 BATCH_ROW_COUNT = 36
 # One account takes 15 credits, or sends 3 payments, per block.
 LIMITS = "account_quota_work = 8\nmax_account_work = 60\n"
+# Version 5 counts less work per payment: with these limits, one account sends 4 per block.
+VERSION_5_LIMITS = "account_quota_work = 8\nmax_account_work = 12\n"
 HOT_CREDIT_COUNT = 100
 LIFETIME_MS = 600_000
 TIMEOUT_S = 30
@@ -100,7 +115,9 @@ class Chain:
         self.environment = os.environ | {
             "RUBICON_STATE_DIR": str(directory.parent / "client-state")
         }
-        self.has_reconfiguration = self.run_command("--version").split()[1] >= "0.5.0"
+        release = tuple(map(int, self.run_command("--version").split()[1].split(".")))
+        self.has_reconfiguration = release >= (0, 5, 0)
+        self.has_version_5 = release >= (0, 7, 0)
         self.validators = [f"verifier-{index}-0" for index in range(4)]
 
     def run_command(self, *arguments: object) -> str:
@@ -150,10 +167,20 @@ def create_account(chain: Chain, key_path: Path, shard: int) -> str:
         key_path.unlink()
 
 
+def iterate_idle_addresses() -> Iterator[str]:
+    """Yield addresses of shard 0 that are mostly zeros, so that the fixture compresses."""
+    for index in itertools.count(SHARD_COUNT, SHARD_COUNT):
+        address = encode_address(index.to_bytes(32, "little"))
+        with contextlib.suppress(ValueError):
+            check_public_key(address)
+            yield address
+
+
 def create_deployment(chain: Chain, input_directory: Path, limits: str = LIMITS) -> dict[str, str]:
     """Write the chain's files, and return the address of each account."""
     (input_directory / "keys").mkdir()
     shards = ACCOUNT_SHARDS | (LATER_ACCOUNT_SHARDS if chain.has_reconfiguration else {})
+    shards |= VERSION_5_ACCOUNT_SHARDS | FILLER_ACCOUNT_SHARDS if chain.has_version_5 else {}
     addresses = {
         name: create_account(chain, chain.get_key_path(name), shard)
         for name, shard in shards.items()
@@ -168,6 +195,11 @@ def create_deployment(chain: Chain, input_directory: Path, limits: str = LIMITS)
     if chain.has_reconfiguration:
         flags += ["--issuer", addresses["issuer"], "--fee-account", addresses["fees"]]
         flags += ["--currency", "USD", "--decimals", 2]
+    if chain.has_version_5:
+        flags += ["--controller", addresses["controller"], "--controller-threshold", 1]
+        inputs["hosts"] += "disk_budget_mib = 1\n"
+        idle_addresses = itertools.islice(iterate_idle_addresses(), IDLE_ACCOUNT_COUNT)
+        inputs["balances"] += "".join(f"{address},1\n" for address in idle_addresses)
     for name, text in inputs.items():
         (input_directory / name).write_text(text)
         flags += [f"--{name}", input_directory / name]
@@ -202,27 +234,89 @@ def make_history(chain: Chain, addresses: dict[str, str], proof_directory: Path)
     return payments
 
 
+def save_receipt(chain: Chain, name: str, *arguments: object) -> str:
+    """Run a client command, save the receipt of its payment, and return that payment's id."""
+    payment_id = json.loads(chain.run_client(*arguments, "--json"))["id"]
+    receipt = chain.run_client("receipt", payment_id)
+    (chain.directory.parent / f"proofs/{name}.json").write_text(receipt)
+    return payment_id
+
+
+def make_delegation_history(chain: Chain, addresses: dict[str, str]) -> None:
+    """Use the actions of release 0.7.0, and leave a hold, a grant and a freeze in force."""
+    customer, merchant, controller = (
+        ["--from", chain.get_key_path(name)] for name in ("customer", "merchant", "controller")
+    )
+    account, recipient = ["--account", addresses["customer"]], ["--to", addresses["merchant"]]
+    authorize = ["authorize", *customer, *recipient, "--amount", 3000, "--duration-s", 3600]
+    hold = ["--hold", save_receipt(chain, "authorize", *authorize)]
+    capture = save_receipt(chain, "capture", "capture", *account, *hold, *merchant, "--amount", 900)
+    terms = ["--key", addresses["merchant"], "--limit", 1500, "--period-s", 3600]
+    save_receipt(chain, "grant", "grant", *customer, *terms)
+    save_receipt(chain, "granted", "pay", *account, *merchant, *recipient, "--amount", 400)
+    save_receipt(chain, "refund", "refund", "--payment", capture, *merchant, "--amount", 200)
+    order = ["--account", addresses["frozen"], *controller]
+    save_receipt(chain, "freeze", "freeze", *order)
+    save_receipt(chain, "seize", "seize", *order, *recipient, "--amount", 2500)
+    chain.run_client(*authorize)
+    for name in ("customer", "frozen"):
+        proof = chain.run_client("balance", addresses[name], "--proof")
+        (chain.directory.parent / f"proofs/{name}_balance.json").write_text(proof)
+
+
+def get_saved_height(chain: Chain, node: str, file_kind: str) -> int:
+    """Return the last height of shard 0 in the files `snapshot` or `changes` of `node`, or 0."""
+    paths = (chain.directory / "nodes" / node / "data").glob(f"{file_kind}.v5.000.*")
+    return max((int(path.suffix[1:]) for path in paths), default=0)
+
+
+def is_change_file_needed(chain: Chain, node: str) -> bool:
+    return 0 < get_saved_height(chain, node, "snapshot") < get_saved_height(chain, node, "changes")
+
+
+def fill_logs(chain: Chain) -> None:
+    """Send large failing payments until each replica needs a change file to restart."""
+    keys = [read_key_file(chain.get_key_path(name)) for name in FILLER_ACCOUNT_SHARDS]
+    client = Client(API_URL)
+    addresses = itertools.islice(iterate_idle_addresses(), IDLE_ACCOUNT_COUNT, None)
+    transfers = [(address, OPENING_BALANCE) for address in itertools.islice(addresses, 255)]
+    nodes = {name for name in chain.processes if "verifier" in name or "collator" in name}
+    for sequence in range(MAX_FILLER_PAYMENTS):
+        payment = Payment(transfers, sequence, expires_at_ms=int(time.time() * 1000) + LIFETIME_MS)
+        bodies = [payment.sign(client.chain_id, key) for key in keys]
+        with ThreadPoolExecutor(len(bodies)) as executor:
+            for result in executor.map(client.submit_payment, bodies):
+                assert result["status"] == "failed", (result["status"], result.get("message"))
+        for name in [name for name in nodes if is_change_file_needed(chain, name)]:
+            # A larger budget prevents the next pruning, which could replace the snapshot.
+            chain.kill_processes([name])
+            path = chain.directory / "nodes" / name / "config.toml"
+            path.write_text(path.read_text().replace("budget_mib = 1\n", "budget_mib = 3\n"))
+            chain.start_node(name)
+            nodes.remove(name)
+        if not nodes:
+            time.sleep(5)  # For the last restart.
+            return
+    raise TimeoutError(f"{nodes} need no change file after {MAX_FILLER_PAYMENTS} payments")
+
+
 def make_later_history(chain: Chain, addresses: dict[str, str], directory: Path) -> None:
     """Use the features of release 0.5.0 in two epochs, and save the proofs."""
-
-    def save_receipt(name: str, *arguments: object) -> None:
-        payment_id = json.loads(chain.run_client(*arguments, "--json"))["id"]
-        (directory / f"proofs/{name}.json").write_text(chain.run_client("receipt", payment_id))
-
     issuer = ["--from", chain.get_key_path("issuer")]
-    save_receipt("mint", "mint", *issuer, "--to", addresses["target"], "--amount", 900)
-    save_receipt("burn", "burn", *issuer, "--amount", 300)
+    save_receipt(chain, "mint", "mint", *issuer, "--to", addresses["target"], "--amount", 900)
+    save_receipt(chain, "burn", "burn", *issuer, "--amount", 300)
     key_flags: list[object] = ["--threshold", 2]
     signer_flags: list[object] = ["--account", addresses["keyed"]]
     for name in ("first_signer", "second_signer"):
         key_flags += ["--key", create_account(chain, chain.get_key_path(name), 0)]
         signer_flags += ["--from", chain.get_key_path(name)]
-    save_receipt("set_keys", "set-keys", "--from", chain.get_key_path("keyed"), *key_flags)
+    save_receipt(chain, "set_keys", "set-keys", "--from", chain.get_key_path("keyed"), *key_flags)
     reconfigure = ["reconfigure", "--deployment", chain.directory]
     chain.run_client(*reconfigure, "--fee", 2)
     chain.run_client("collect-fees", *issuer)
 
     host_flags = ["--address", "127.0.0.1", "--first-port", FIRST_PORT + 100, "--verifiers", 1]
+    host_flags += ["--disk-budget-mib", 1] if chain.has_version_5 else []
     chain.run_command("join", chain.directory, "--name", JOINED_HOST, *host_flags, "--cores", 2)
     chain.validators[3] = f"{JOINED_HOST}-verifier-0"
     chain.start_node(chain.validators[3])
@@ -236,7 +330,7 @@ def make_later_history(chain: Chain, addresses: dict[str, str], directory: Path)
     absence_proof = chain.run_client("balance", addresses["opened"], "--proof")
     (directory / "proofs/absence.json").write_text(absence_proof)
     transfer = ["--to", addresses["opened"], "--amount", 70, "--reference", "invoice-1"]
-    save_receipt("two_keys", "pay", *signer_flags, *transfer, "--idempotency-key", "order-1")
+    save_receipt(chain, "two_keys", "pay", *signer_flags, *transfer, "--idempotency-key", "order-1")
     balance_proof = chain.run_client("balance", addresses["keyed"], "--proof")
     (directory / "proofs/keyed_balance.json").write_text(balance_proof)
     (directory / "checkpoint.json").write_text(chain.run_client("checkpoint"))
@@ -304,9 +398,9 @@ def kill_under_load(chain: Chain, addresses: dict[str, str], sequence: int) -> d
 
 
 def get_log_path(chain: Chain, node: str) -> Path:
+    """Return the last segment of the log."""
     paths = (chain.directory / "nodes" / node / "data").glob("log.v*")
-    (path,) = (path for path in paths if path.stat().st_size > 0)  # Markers are empty.
-    return path
+    return max(path for path in paths if path.stat().st_size > 0)  # Markers are empty.
 
 
 def list_record_heights(log_path: Path, expected_kind: int) -> Iterator[int]:
@@ -344,7 +438,8 @@ def read_account(address: str) -> dict[str, Any]:
     account = send_request(f"/v1/accounts/{address}")
     statement = send_request(f"/v1/accounts/{address}/statement?limit=1000")
     first_page = send_request(f"/v1/accounts/{address}/statement?limit=1")
-    fields = ("balance", "next_sequence", "key_set", "next_key_sequence", "forwarding", "is_closed")
+    fields = ["balance", "next_sequence", "key_set", "next_key_sequence", "forwarding"]
+    fields += ["is_closed", "freeze"]
     return {
         "address": address,
         **{field: account[field] for field in fields if field in account},
@@ -365,6 +460,7 @@ def read_later_answers(chain: Chain, directory: Path, amounts: dict[str, int]) -
     del supply["block"]
     return {
         "fee": send_request("/v1/chain")["fee"],
+        "protocol_version": send_request("/v1/chain")["protocol_version"],
         "supply": supply,
         "batch": {"amounts": amounts, "opening_balance": OPENING_BALANCE},
         "proofs": {
@@ -377,14 +473,22 @@ def read_later_answers(chain: Chain, directory: Path, amounts: dict[str, int]) -
 def create_fixture(executable: Path, directory: Path) -> None:
     chain, copy = Chain(executable, directory / "chain"), Chain(executable, directory / "copy")
     try:
-        addresses = create_deployment(chain, directory)
+        limits = VERSION_5_LIMITS if chain.has_version_5 else LIMITS
+        addresses = create_deployment(chain, directory, limits)
         chain.start_processes()
         payments = make_history(chain, addresses, directory / "proofs")
         if chain.has_reconfiguration:
             make_later_history(chain, addresses, directory)
             amounts = write_batch(chain, directory)
+        if chain.has_version_5:
+            make_delegation_history(chain, addresses)
+            fill_logs(chain)
         payments |= kill_under_load(chain, addresses, len(payments))
         master_heights = drop_unsynced_writes(chain)
+        if chain.has_version_5:
+            # A devnet does not start the validator of the joined host.
+            validators = chain.validators[:3]
+            assert all(is_change_file_needed(chain, name) for name in validators), "run again"
         if chain.has_reconfiguration:
             config_path = chain.directory / "nodes/archiver-0/config.toml"
             flags = ["--parquet", directory / "messages.parquet", "--config", config_path]
@@ -399,11 +503,18 @@ def create_fixture(executable: Path, directory: Path) -> None:
         export_blocks(copy, max(master_heights.values()), directory / "blocks")
         # Its last block may or may not become final, so it has no expected statement.
         addresses.pop("batch_payer", None)
+        # The controller has no entry, and the fillers have only large ones.
+        for name in ("controller", *FILLER_ACCOUNT_SHARDS):
+            addresses.pop(name, None)
         expected = {
             "master_heights": master_heights,
             "accounts": {name: read_account(address) for name, address in addresses.items()},
             "payments": {name: json.loads(body) for name, body in payments.items()},
         }
+        if chain.has_version_5:
+            expected["saved_heights"] = {
+                name: get_saved_height(chain, name, "changes") for name in validators
+            }
         if chain.has_reconfiguration:
             expected |= read_later_answers(copy, directory, amounts)
         (directory / "expected.json").write_text(json.dumps(expected, indent=1))

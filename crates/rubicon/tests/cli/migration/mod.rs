@@ -1,4 +1,4 @@
-//! Upgrades killed chains of earlier releases with real processes.
+//! Opens and upgrades the killed chains of releases with real processes.
 //! `scripts/create_chain_fixture.py` describes them.
 
 mod altered_credits;
@@ -18,6 +18,7 @@ use rubicon_client::{
     proto::{PaymentStatus, WaitLevel},
 };
 use rubicon_deploy::{Deployment, PortReservations};
+use rubicon_types::PROTOCOL_VERSION;
 use serde_json::Value;
 use tempfile::TempDir;
 
@@ -123,7 +124,12 @@ impl Fixture {
         }
     }
 
-    /// Every old block is exported unchanged. The conversion block follows it, and a new block replays.
+    fn needs_upgrade(&self) -> bool {
+        self.expected["protocol_version"] != PROTOCOL_VERSION
+    }
+
+    /// Every old block is exported unchanged, and a new block replays. After an upgrade, the conversion
+    /// block follows the last old one. Without an upgrade, that old block replays too.
     fn check_blocks(&self) {
         for shard in 0..SHARD_COUNT {
             let path = self.directory().join(format!("blocks/{shard}.jsonl"));
@@ -134,15 +140,21 @@ impl Fixture {
                 .as_u64()
                 .unwrap();
             let (old, new) = (&blocks[expected.len() - 1], &blocks[expected.len()]);
-            assert_eq!(new["header"]["epoch"], last_epoch + 1);
+            let new_epoch = last_epoch + u64::from(self.needs_upgrade());
+            assert_eq!(new["header"]["epoch"], new_epoch);
             assert_eq!(new["header"]["parent_hash"], old["hash"]);
             let replay =
                 |height| format!("replay --data-dir chain --shard {shard} --height {height}");
             let report = run_command(self.directory(), &replay(blocks.len()));
             assert!(report.contains("identical"), "{report}");
-            let mut command = create_command(self.directory(), &replay(expected.len()));
-            let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
-            assert!(error.contains("precedes the end of the upgrade"), "{error}");
+            if self.needs_upgrade() {
+                let mut command = create_command(self.directory(), &replay(expected.len()));
+                let error = String::from_utf8(command.output().unwrap().stderr).unwrap();
+                assert!(error.contains("precedes the end of the upgrade"), "{error}");
+            } else {
+                let report = run_command(self.directory(), &replay(expected.len()));
+                assert!(report.contains("identical"), "{report}");
+            }
             for (block, expected) in blocks.iter().zip(&mut expected) {
                 // The archive keeps no certificate of an idle block.
                 if block["certified_at_ms"] == 0 && expected["groups"] == Value::Array(Vec::new()) {
@@ -162,6 +174,11 @@ impl Fixture {
         for entry in
             entries.filter(|entry| entry["kind"] != "debit" || entry["counterparty"].is_string())
         {
+            let mut entry = entry.clone();
+            // A payment's row has its action as its kind.
+            if entry["kind"] == "debit" && entry["action"].is_string() {
+                entry["kind"] = entry["action"].clone();
+            }
             let expected = columns
                 .map(|column| entry[column].as_str().unwrap())
                 .join(" ");

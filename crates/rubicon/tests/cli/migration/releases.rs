@@ -1,4 +1,4 @@
-//! Opens a killed chain of each earlier release, and compares the answers with those of that release.
+//! Opens a killed chain of each release, and compares the answers with those of that release.
 
 use std::{collections::BTreeMap, fs};
 
@@ -26,6 +26,7 @@ test_releases! {
     devnet_opens_release_0_4_0: "0.4.0",
     devnet_opens_release_0_5_0: "0.5.0",
     devnet_opens_release_0_6_0: "0.6.0",
+    devnet_opens_release_0_7_0: "0.7.0",
 }
 
 /// The chain has run under releases 0.3.0, 0.5.0 and 0.6.0, and a recovery has dropped a payment.
@@ -53,6 +54,9 @@ fn check_release(release: &str) {
     let fixture = Fixture::unpack(release);
     let has_later_features = !fixture.expected["batch"].is_null();
     let devnet = Devnet::start(fixture.directory(), "");
+    if !fixture.needs_upgrade() {
+        fixture.check_saved_states();
+    }
     fixture.check_resends();
     fixture.check_accounts();
     fixture.check_blocks();
@@ -63,6 +67,9 @@ fn check_release(release: &str) {
         fixture.check_stored_claims();
         fixture.check_interrupted_batch();
         fixture.check_key_set_and_idempotency_key();
+    }
+    if !fixture.expected["accounts"]["frozen"].is_null() {
+        fixture.check_grant_and_freeze();
     }
     fixture.check_new_payment("1006007");
     assert!(devnet.stop(Signal::TERM));
@@ -83,6 +90,19 @@ fn check_release(release: &str) {
 impl Fixture {
     fn run_json_client(&self, arguments: &str) -> Value {
         parse_json(&self.run_client(&format!("{arguments} --json")))
+    }
+
+    /// Each validator has read its own snapshot and change file. Other sources would hide a failure.
+    fn check_saved_states(&self) {
+        for (node, height) in self.expected["saved_heights"].as_object().unwrap() {
+            let path = self.directory().join(format!("chain/nodes/{node}/log"));
+            let log = fs::read_to_string(path).unwrap();
+            let line = (log.lines()).find(|line| line.contains("recovered from disk shard=0 "));
+            assert!(
+                line.is_some_and(|line| line.contains(&format!(" saved_height={height} "))),
+                "{node} did not load height {height} of shard 0: {line:?}"
+            );
+        }
     }
 
     fn check_feed(&self) {
@@ -185,6 +205,26 @@ impl Fixture {
             let balance = &self.run_json_client(&format!("balance {recipient}"))["balance"];
             assert_eq!(balance, expected_balance);
         }
+    }
+
+    /// The stored grant still pays, and the frozen account does only after the controller's order.
+    fn check_grant_and_freeze(&self) {
+        let [customer, merchant, frozen] =
+            ["customer", "merchant", "frozen"].map(|name| self.get_address(name));
+        let payment = self.run_json_client(&format!(
+            "pay --account {customer} --from keys/merchant.key --to {merchant} --amount 5"
+        ));
+        assert_eq!(payment["status"], "settled");
+
+        let pay = format!("pay --from keys/frozen.key --to {merchant} --amount 5");
+        let arguments = format!("{pay} --api {}", self.get_gateway_url());
+        let output = create_command(self.directory(), &arguments).output();
+        let error = String::from_utf8(output.unwrap().stderr).unwrap();
+        assert!(error.contains("frozen"), "{error}");
+        self.run_client(&format!(
+            "unfreeze --account {frozen} --from keys/controller.key"
+        ));
+        assert_eq!(self.run_json_client(&pay)["status"], "settled");
     }
 
     fn check_supply(&self) {
