@@ -99,7 +99,8 @@ impl FromStr for Hash {
 }
 
 fn parse_digits(text: &str) -> Result<[u8; 32], String> {
-    hex::FromHex::from_hex(text).map_err(|error| match text.chars().count() {
+    let bytes = hex::FromHex::from_hex(text).map(|crate::digits::HexArray(bytes)| bytes);
+    bytes.map_err(|error| match text.chars().count() {
         64 => format!("expected 64 hexadecimal digits: {error}"),
         count => format!("expected 64 hexadecimal digits, but the length is {count}"),
     })

@@ -34,7 +34,13 @@ pub struct PublicKey(#[serde(with = "hex")] pub [u8; 32]);
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
 )]
-pub struct Signature(#[serde(with = "hex")] pub [u8; 64]);
+pub struct Signature(
+    #[serde(
+        serialize_with = "hex::serialize",
+        deserialize_with = "crate::digits::deserialize_array"
+    )]
+    pub [u8; 64],
+);
 
 /// An expanded Ed25519 signing key.
 #[derive(Clone)]

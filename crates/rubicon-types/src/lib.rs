@@ -15,6 +15,7 @@ mod block_size;
 mod bounce;
 mod checkpoint;
 mod dalek_batch;
+mod digits;
 mod encoding;
 mod epoch;
 mod epoch_change;
