@@ -90,9 +90,9 @@ impl Gateway {
 
     /// Serves the API on `listener` until the future is dropped. Needs a Tokio runtime.
     pub async fn serve(&self, listener: TcpListener) {
-        let router = router::create_router(self.clone());
+        let handler = router::create_handler(self.clone());
         tokio::join!(
-            self.0.acceptor.serve_connections(listener, router),
+            self.0.acceptor.serve_with_handler(listener, handler),
             self.0.activity.record_samples(),
             self.0.limits.forget_idle_clients(),
             self.0.fork_file.run_updates(),

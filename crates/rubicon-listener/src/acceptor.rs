@@ -12,7 +12,8 @@ use std::{
     time::Duration,
 };
 
-use axum::Router;
+use axum::{Router, extract::Request, response::Response};
+use futures::{FutureExt, future::BoxFuture};
 use rubicon_api::credential::verify_credential;
 use rubicon_types::{Hash, NodeId, PublicKey, Role, Topology};
 use rustix::{
@@ -26,6 +27,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 
 use crate::{
     Limit, TlsConfig, TlsError, TrustedProxies, caller::Connection, connection::ConnectionService,
@@ -89,6 +91,15 @@ pub struct Peers {
     pub api_url: String,
     /// The processes and their keys, until [`Acceptor::set_topology`] replaces them.
     pub topology: Topology,
+}
+
+/// Starts to serve a request, whose caller is the [current](crate::Caller::current) one.
+pub type Handler = Arc<dyn Fn(Request) -> BoxFuture<'static, Response> + Send + Sync>;
+
+/// Passes `request` to `router`.
+pub fn call_router(router: &Router, request: Request) -> BoxFuture<'static, Response> {
+    let response = router.clone().oneshot(request);
+    response.map(|Ok(response)| response).boxed()
 }
 
 /// What a port's connections share.
@@ -213,6 +224,12 @@ impl Acceptor {
 
     /// Passes each request on `listener` to `router`, until the future is dropped. Needs a Tokio runtime.
     pub async fn serve_connections(&self, listener: TcpListener, router: Router) {
+        let handler = Arc::new(move |request| call_router(&router, request));
+        self.serve_with_handler(listener, handler).await;
+    }
+
+    /// Like [`serve_connections`](Self::serve_connections), without the allocations of a router.
+    pub async fn serve_with_handler(&self, listener: TcpListener, handler: Handler) {
         let mut tasks = JoinSet::new();
         loop {
             let (stream, peer) = match listener.accept().await {
@@ -228,7 +245,7 @@ impl Acceptor {
             };
             while tasks.try_join_next().is_some() {}
             let connection = Connection::new(self.port.clone(), peer.ip());
-            let Ok(service) = ConnectionService::new(connection, router.clone()) else {
+            let Ok(service) = ConnectionService::new(connection, handler.clone()) else {
                 continue;
             };
             let tls = self.certificate().map(Certificate::get_acceptor);

@@ -11,7 +11,7 @@ use std::{
 };
 
 use rubicon_types::NodeId;
-use tokio::time::Instant;
+use tokio::{task::futures::TaskLocalFuture, time::Instant};
 use tokio_util::sync::CancellationToken;
 use tonic::Status;
 
@@ -144,9 +144,13 @@ impl Caller {
         }
     }
 
-    /// Runs `handler` with this caller as the current one.
-    pub(crate) async fn run_handler<F: Future>(self, handler: F) -> F::Output {
-        CURRENT.scope(self, handler).await
+    /// Calls `start_handler`, and runs the future that it returns, with this caller as the current one.
+    pub(crate) fn run_handler<F: Future>(
+        self,
+        start_handler: impl FnOnce() -> F,
+    ) -> TaskLocalFuture<Self, F> {
+        let handler = CURRENT.sync_scope(self.clone(), start_handler);
+        CURRENT.scope(self, handler)
     }
 
     /// Identifies the client's IP address, or the /64 prefix of an IPv6 address.

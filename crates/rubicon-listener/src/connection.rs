@@ -11,7 +11,7 @@ use std::{
 };
 
 use axum::{
-    Json, Router,
+    Json,
     body::{Body, HttpBody},
     http::{HeaderMap, HeaderValue, Request, StatusCode, header},
     response::{IntoResponse, Response},
@@ -38,10 +38,9 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 use tonic::{Code, Status};
-use tower::ServiceExt;
 
 use crate::{
-    Caller, Permit,
+    Caller, Handler, Permit,
     caller::Connection,
     large_answer::LargeAnswer,
     read_access::Authorization,
@@ -73,7 +72,7 @@ const RETRY_AFTER_S: u32 = 1;
 
 pub(crate) struct ConnectionService {
     connection: Arc<Connection>,
-    router: Router,
+    handler: Handler,
     /// The connection's part of the connection limit.
     permit: Mutex<Permit>,
     /// The first credential on this connection and its signer, so that it costs one signature check.
@@ -86,12 +85,12 @@ pub(crate) struct ConnectionService {
 
 impl ConnectionService {
     /// Takes a part of the connection limit for `connection`, which may evict another.
-    pub fn new(connection: Arc<Connection>, router: Router) -> Result<Arc<Self>, Status> {
+    pub fn new(connection: Arc<Connection>, handler: Handler) -> Result<Arc<Self>, Status> {
         let caller = Caller::new(connection);
         Ok(Arc::new(Self {
             permit: acquire_connection_permit(&caller)?.into(),
             connection: caller.connection,
-            router,
+            handler,
             credential: OnceLock::new(),
             member_key: OnceLock::new(),
             authorization: Mutex::default(),
@@ -205,22 +204,34 @@ impl ConnectionService {
         is_small: bool,
     ) -> Result<Response, Infallible> {
         let is_grpc = is_grpc_request(request.headers());
-        let response = self.route_request(request, is_small).await;
+        let create_refusal = move |refusal: Status| match is_grpc {
+            true => refusal.into_http(),
+            false => create_http_refusal(&refusal),
+        };
+        let response = match self.start_request(request, is_grpc, is_small) {
+            Ok((handler, charges)) => {
+                let response = handler.await;
+                (charges.charge_response(response)).unwrap_or_else(create_refusal)
+            }
+            Err(refusal) => create_refusal(refusal),
+        };
         Ok(match is_grpc {
-            true => truncate_status_message(response.unwrap_or_else(Status::into_http)),
-            false => response.unwrap_or_else(|refusal| create_http_refusal(&refusal)),
+            true => truncate_status_message(response),
+            false => response,
         })
     }
 
-    async fn route_request(
+    /// It is synchronous, so that its variables take no memory while the request waits.
+    fn start_request(
         &self,
         request: Request<Incoming>,
+        is_grpc: bool,
         is_small: bool,
-    ) -> Result<Response, Status> {
+    ) -> Result<(impl Future<Output = Response> + use<>, RequestCharges), Status> {
         if self.connection.port.is_draining() {
             return Err(Status::unavailable("the server is stopping"));
         }
-        let framing = match is_grpc_request(request.headers()) {
+        let framing = match is_grpc {
             true => Framing::Grpc(MethodLimits::find(request.uri().path())?),
             false => Framing::Http,
         };
@@ -238,28 +249,18 @@ impl ConnectionService {
         let outcome = Arc::new(BodyOutcome::default());
         let (head, body) = request.into_parts();
         let body = RequestBody::new(body, framing, caller.clone(), Arc::downgrade(&outcome))?;
-        let handler = self.router.clone().oneshot(Request::from_parts(head, body));
+        let request = Request::from_parts(head, Body::new(body));
+        let handler = caller.clone().run_handler(|| (self.handler)(request));
         // The results of payments are bounded, and must not compete with exports.
         let large_answer = (!framing.is_stream()).then(|| LargeAnswer::new(&caller));
         let budget = large_answer.clone().map(|answer| answer as _);
-        let handler = response_budget::run_with_budget(budget, handler);
-        let Ok(response) = caller.clone().run_handler(handler).await;
-        if let Some(answer) = &large_answer {
-            // A refusal can still be the response, instead of cutting it off.
-            answer.charge_message(response.size_hint().lower() as usize)?;
-        }
-        match outcome.refusal.get() {
-            Some(refusal) => Err(refusal.clone()),
-            None => Ok(response.map(|inner| {
-                Body::new(ResponseBody {
-                    inner,
-                    caller,
-                    large_answer,
-                    permit: Arc::new(permit),
-                    has_sent_chunk: false,
-                })
-            })),
-        }
+        let charges = RequestCharges {
+            caller,
+            permit,
+            outcome,
+            large_answer,
+        };
+        Ok((response_budget::run_with_budget(budget, handler), charges))
     }
 
     fn read_authorization(&self, headers: &HeaderMap) -> Option<Arc<Authorization>> {
@@ -317,6 +318,36 @@ impl ConnectionService {
             *self.permit.lock() = permit;
         }
         caller
+    }
+}
+
+/// What a request holds until its handler returns.
+struct RequestCharges {
+    caller: Caller,
+    permit: Permit,
+    outcome: Arc<BodyOutcome>,
+    large_answer: Option<Arc<LargeAnswer>>,
+}
+
+impl RequestCharges {
+    /// Moves the charges to `response`, unless the request's body or the response exceeds a limit.
+    fn charge_response(self, response: Response) -> Result<Response, Status> {
+        if let Some(answer) = &self.large_answer {
+            // A refusal can still be the response, instead of cutting it off.
+            answer.charge_message(response.size_hint().lower() as usize)?;
+        }
+        if let Some(refusal) = self.outcome.refusal.get() {
+            return Err(refusal.clone());
+        }
+        Ok(response.map(|inner| {
+            Body::new(ResponseBody {
+                inner,
+                caller: self.caller,
+                large_answer: self.large_answer,
+                permit: Arc::new(self.permit),
+                has_sent_chunk: false,
+            })
+        }))
     }
 }
 

@@ -24,7 +24,7 @@ mod streams;
 mod tls;
 mod unanswered;
 
-pub use acceptor::{Acceptor, Peers, PortConfig, bind_listener};
+pub use acceptor::{Acceptor, Handler, Peers, PortConfig, bind_listener, call_router};
 pub use caller::{Caller, WorkGuard};
 pub use connection::{SMALL_REQUEST_BYTES, is_grpc_request};
 pub use limit::{Limit, Permit, report_refusal};

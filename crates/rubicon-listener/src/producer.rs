@@ -79,7 +79,7 @@ mod tests {
         let caller = Caller::current();
         let max_bytes = caller.connection.port.bytes.capacity().per_connection;
         let handler = async { produce_in_task(stream::iter([Ok::<_, Status>(vec![0_u8; 100])])) };
-        let mut messages = caller.clone().run_handler(handler).await;
+        let mut messages = caller.clone().run_handler(|| handler).await;
         assert!(futures::poll!(messages.next()).is_pending());
         tokio::time::sleep(TIMEOUT).await;
         assert!(caller.reserve_bytes(max_bytes - 100).is_err());
