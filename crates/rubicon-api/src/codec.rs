@@ -14,12 +14,15 @@ use prost::{
     encoding::{DecodeContext, decode_key, skip_field},
 };
 use tonic::{
-    Status,
-    codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
+    Status, Streaming,
+    body::Body,
+    codec::{BufferSettings, Codec, DecodeBuf, Decoder, EncodeBody, EncodeBuf, Encoder},
+    codegen::{http, tokio_stream},
+    metadata::GRPC_CONTENT_TYPE,
 };
 use tonic_prost::{ProstCodec, ProstDecoder};
 
-use crate::proto::SubmitRequest;
+use crate::proto::{MAX_REQUEST_BYTES, SubmitRequest};
 
 const MAX_PAYMENTS_PER_REQUEST: usize = 65_536;
 /// The number of `SubmitRequest.payments`.
@@ -87,6 +90,27 @@ impl<U: Message + Default + 'static> Decoder for ApiDecoder<U> {
     fn buffer_settings(&self) -> BufferSettings {
         BufferSettings::new(INITIAL_BUFFER_BYTES, YIELD_THRESHOLD_BYTES)
     }
+}
+
+/// Reads the only message of an uncompressed request, as tonic's server does.
+pub async fn read_unary_request<T: Message + Default + 'static>(body: Body) -> Result<T, Status> {
+    let decoder = ApiCodec::<(), T>::default().decoder();
+    let mut messages = Streaming::new_request(decoder, body, None, Some(MAX_REQUEST_BYTES));
+    let message =
+        (messages.message().await?).ok_or_else(|| Status::internal("Missing request message."))?;
+    match messages.message().await? {
+        None => Ok(message),
+        Some(_) => Err(Status::internal("More than one request message.")),
+    }
+}
+
+/// Creates the successful response of a unary call, as tonic's server does.
+pub fn create_unary_response<T: Message + 'static>(message: T) -> http::Response<Body> {
+    let (encoder, messages) = (ApiEncoder(PhantomData), tokio_stream::once(Ok(message)));
+    let body = EncodeBody::new_server(encoder, messages, None, Default::default(), None);
+    let mut response = http::Response::new(Body::new(body));
+    (response.headers_mut()).insert(http::header::CONTENT_TYPE, GRPC_CONTENT_TYPE);
+    response
 }
 
 /// A payment without its entry in `min_next_sequences` could supersede its predecessors.

@@ -21,6 +21,7 @@ mod restart_epoch;
 mod summary;
 mod time;
 
+pub use codec::{create_unary_response, read_unary_request};
 pub use durable_file::{AtomicFile, sync_parent_directory, write_atomically};
 pub use error::{ClientError, ResumePoint};
 pub use framing::{MESSAGE_HEADER_BYTES, MessageParser};

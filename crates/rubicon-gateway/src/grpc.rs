@@ -1,7 +1,8 @@
 //! The gRPC service.
 
-use axum::Router;
+use axum::{Router, body::Body, http};
 use futures::{TryStreamExt, stream};
+use rubicon_api::{create_unary_response, read_unary_request};
 use rubicon_client::{
     parse_field,
     proto::{
@@ -9,7 +10,7 @@ use rubicon_client::{
         GetChainInfoRequest, GetMasterBlockRequest, GetMasterBlockResponse, GetReceiptRequest,
         GetStatementRequest, GetStatusRequest, GetTraceRequest, MasterSummary, PaymentResult,
         PaymentTrace, Reason, Receipt, StatementPage, SubmitPaymentRequest, SubmitRequest,
-        SubmitResponse, WatchAccountRequest, WatchRoutingRequest,
+        SubmitResponse, WaitLevel, WatchAccountRequest, WatchRoutingRequest,
         rubicon_server::{Rubicon, RubiconServer},
     },
 };
@@ -42,6 +43,39 @@ pub(crate) fn create_router(gateway: Gateway) -> Router {
         .into_axum_router()
 }
 
+/// Serves an uncompressed `SubmitPayment` call. The generated service would keep three futures and
+/// the decoder's state allocated while the payment waits.
+pub(crate) fn handle_submission(
+    gateway: Gateway,
+    body: Body,
+) -> impl Future<Output = http::Response<Body>> {
+    let request = Box::pin(read_unary_request(tonic::body::Body::new(body)));
+    async move {
+        let submission = match request.await {
+            Ok(request) => parse_submission(&gateway, request),
+            Err(status) => return status.into_http(),
+        };
+        let result = match &submission {
+            Ok((payment, wait_level)) => gateway.submit_payment(payment, *wait_level).await,
+            Err(reason) => PaymentResult::from_refusal(*reason),
+        };
+        create_unary_response(result).map(Body::new)
+    }
+}
+
+fn parse_submission(
+    gateway: &Gateway,
+    request: SubmitPaymentRequest,
+) -> Result<(SignedPayment, WaitLevel), Reason> {
+    let (chain_id, wait_level) = (gateway.0.client.chain_id(), request.wait_level());
+    if !request.chain_id.is_empty() && request.chain_id != chain_id.0[..] {
+        return Err(Reason::WrongChain);
+    }
+    let payment =
+        SignedPayment::decode(chain_id, request.payment).map_err(|_| Reason::Malformed)?;
+    Ok((payment, wait_level))
+}
+
 #[tonic::async_trait]
 impl Rubicon for Gateway {
     async fn submit(
@@ -54,16 +88,9 @@ impl Rubicon for Gateway {
     }
 
     async fn submit_payment(&self, request: Request<SubmitPaymentRequest>) -> Reply<PaymentResult> {
-        let request = request.into_inner();
-        let (chain_id, wait_level) = (self.0.client.chain_id(), request.wait_level());
-        if !request.chain_id.is_empty() && request.chain_id != chain_id.0[..] {
-            return Ok(Response::new(PaymentResult::from_refusal(
-                Reason::WrongChain,
-            )));
-        }
-        let result = match SignedPayment::decode(chain_id, request.payment) {
-            Ok(payment) => Gateway::submit_payment(self, &payment, wait_level).await,
-            Err(_) => PaymentResult::from_refusal(Reason::Malformed),
+        let result = match parse_submission(self, request.into_inner()) {
+            Ok((payment, wait_level)) => Gateway::submit_payment(self, &payment, wait_level).await,
+            Err(reason) => PaymentResult::from_refusal(reason),
         };
         Ok(Response::new(result))
     }

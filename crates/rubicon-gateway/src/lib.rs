@@ -16,8 +16,9 @@ mod router;
 mod submit_stream;
 mod unexecuted;
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, pin::pin, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use rubicon_client::{
     Client, ClientError, Resends, SubmitOptions,
     proto::{ChainInfo, PaymentLocator, PaymentResult, WaitLevel},
@@ -136,9 +137,8 @@ impl Gateway {
             client: caller.id(),
         };
         let timeout = Duration::from_millis(self.0.config.submit_timeout_ms);
-        let deadline = async {
-            let _ = tokio::time::timeout(timeout, caller.wait_for_drain_deadline()).await;
-        };
+        let deadline =
+            pin!(tokio::time::timeout(timeout, caller.wait_for_drain_deadline()).map(drop));
         self.0
             .unexecuted
             .lock_stripe(payment.id())

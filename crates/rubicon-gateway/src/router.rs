@@ -74,7 +74,10 @@ impl Services {
             return response.boxed();
         }
         match (is_grpc, request.uri().path()) {
-            (true, grpc::SUBMIT_PAYMENT_PATH | grpc::GET_ACCOUNT_PATH) => {
+            (true, grpc::SUBMIT_PAYMENT_PATH) if is_plain_post && !is_compressed(&request) => {
+                grpc::handle_submission(self.gateway.clone(), request.into_body()).boxed()
+            }
+            (true, grpc::GET_ACCOUNT_PATH) => {
                 let mut service = grpc::create_service(self.gateway.clone());
                 let response = tower::Service::call(&mut service, request);
                 response.map(|Ok(response)| response.map(Body::new)).boxed()
@@ -86,4 +89,8 @@ impl Services {
             (false, _) => call_router(&self.http_router, request),
         }
     }
+}
+
+fn is_compressed(request: &Request) -> bool {
+    (request.headers().get("grpc-encoding")).is_some_and(|encoding| encoding != "identity")
 }

@@ -11,7 +11,6 @@ mod statements;
 use axum::{
     Json, Router,
     extract::{DefaultBodyLimit, FromRequestParts, Request, State},
-    handler::Handler,
     http::{
         Method,
         header::{AUTHORIZATION, CONTENT_TYPE, RETRY_AFTER},
@@ -77,7 +76,7 @@ pub(crate) fn handle_submission(
     mut request: Request,
 ) -> impl Future<Output = Response> {
     DefaultBodyLimit::max(MAX_BODY_BYTES).apply(&mut request);
-    payments::submit_payment.call(request, gateway)
+    payments::submit_payment(State(gateway), request)
 }
 
 /// Serves `request` without CORS headers, if it is a `GET /v1/accounts/ADDRESS` without a query.

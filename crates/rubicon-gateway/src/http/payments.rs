@@ -2,9 +2,9 @@
 
 use axum::{
     Json,
-    extract::{State, rejection::BytesRejection},
+    extract::{FromRequest, Request, State},
     http::StatusCode,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use bytes::Bytes;
 use rubicon_client::{
@@ -62,44 +62,54 @@ pub(super) struct SenderQuery {
     (status = 504, description = "No proved result reached the wait level in time; resend", body = ResultJson),
     (status = "default", description = "No answer", body = ApiError),
 ))]
-pub(super) async fn submit_payment(
+pub(super) fn submit_payment(
     State(gateway): State<Gateway>,
-    Query(query): Query<SubmitQuery>,
-    body: Result<Bytes, BytesRejection>,
-) -> Result<Response, ApiError> {
-    let (status, parsed) = match body {
-        Ok(body) => (
-            StatusCode::BAD_REQUEST,
-            parse_payment(gateway.0.client.chain_id(), &body),
-        ),
+    request: Request,
+) -> impl Future<Output = Response> {
+    // Boxed, so that its state is freed before the payment waits.
+    let submission = Box::pin(read_submission(*gateway.0.client.chain_id(), request));
+    async move {
+        let (payment, wait_level) = match submission.await {
+            Ok(submission) => submission,
+            Err(refusal) => return *refusal,
+        };
+        let result = gateway.submit_payment(&payment, wait_level).await;
+        let (status, mut body) = (
+            select_status_code(&result, wait_level),
+            ResultJson::new(&result, &payment.action()),
+        );
+        if status == StatusCode::GATEWAY_TIMEOUT {
+            body.retry_after_ms = Some(0);
+        }
+        create_response(status, body.retry_after_ms, &body)
+    }
+}
+
+async fn read_submission(
+    chain_id: Hash,
+    request: Request,
+) -> Result<(SignedPayment, WaitLevel), Box<Response>> {
+    let query = axum::extract::Query::<SubmitQuery>::try_from_uri(request.uri())
+        .map_err(|rejection| ApiError::from(rejection).into_response())?;
+    let wait_level = match query.wait {
+        Wait::Settled => WaitLevel::Settled,
+        Wait::Debited => WaitLevel::Debited,
+    };
+    let (status, parsed) = match Bytes::from_request(request, &()).await {
+        Ok(body) => (StatusCode::BAD_REQUEST, parse_payment(&chain_id, &body)),
         Err(rejection) => (
             rejection.status(),
             Err((Reason::Malformed, rejection.body_text())),
         ),
     };
-    let payment = match parsed {
-        Ok(payment) => payment,
-        Err((reason, message)) => {
-            let refusal = ResultJson {
-                message,
-                ..ResultJson::from(&PaymentResult::from_refusal(reason))
-            };
-            return Ok(create_response(status, None, &refusal));
-        }
-    };
-    let wait_level = match query.wait {
-        Wait::Settled => WaitLevel::Settled,
-        Wait::Debited => WaitLevel::Debited,
-    };
-    let result = gateway.submit_payment(&payment, wait_level).await;
-    let (status, mut body) = (
-        select_status_code(&result, wait_level),
-        ResultJson::new(&result, &payment.action()),
-    );
-    if status == StatusCode::GATEWAY_TIMEOUT {
-        body.retry_after_ms = Some(0);
-    }
-    Ok(create_response(status, body.retry_after_ms, &body))
+    let payment = parsed.map_err(|(reason, message)| {
+        let refusal = ResultJson {
+            message,
+            ..ResultJson::from(&PaymentResult::from_refusal(reason))
+        };
+        create_response(status, None, &refusal)
+    })?;
+    Ok((payment, wait_level))
 }
 
 fn parse_payment(chain_id: &Hash, body: &[u8]) -> Result<SignedPayment, (Reason, String)> {
