@@ -45,6 +45,8 @@ pub(crate) struct Connection {
     pub client: ClientId,
     pub number: u32,
     pub closed: CancellationToken,
+    /// A child of the port's token, so that waiting requests share no lock with other connections.
+    drain_deadline: CancellationToken,
     /// Whether the peer is a trusted proxy.
     pub is_proxy: bool,
     /// The proxy's connection, if this is a forwarded request.
@@ -56,9 +58,10 @@ pub(crate) struct Connection {
 
 impl Connection {
     pub fn new(port: Arc<Port>, address: IpAddr) -> Arc<Self> {
+        let drain_deadline = port.drain_deadline.child_token();
         Arc::new(Self {
             is_proxy: port.trusted_proxies.contains(address),
-            ..Self::create(port, address, CancellationToken::new())
+            ..Self::create(port, address, CancellationToken::new(), drain_deadline)
         })
     }
 
@@ -68,17 +71,28 @@ impl Connection {
         let closed = get_stream_token().unwrap_or_else(|| self.closed.clone());
         Arc::new(Self {
             parent: Some(self.clone()),
-            ..Self::create(self.port.clone(), address, closed)
+            ..Self::create(
+                self.port.clone(),
+                address,
+                closed,
+                self.drain_deadline.clone(),
+            )
         })
     }
 
-    fn create(port: Arc<Port>, address: IpAddr, closed: CancellationToken) -> Self {
+    fn create(
+        port: Arc<Port>,
+        address: IpAddr,
+        closed: CancellationToken,
+        drain_deadline: CancellationToken,
+    ) -> Self {
         static NEXT_NUMBER: AtomicU32 = AtomicU32::new(1);
         Self {
             port,
             client: identify_client(address),
             number: NEXT_NUMBER.fetch_add(1, Relaxed),
             closed,
+            drain_deadline,
             is_proxy: false,
             parent: None,
             work_count: AtomicUsize::new(0),
@@ -199,7 +213,7 @@ impl Caller {
 
     /// Completes when the port is about to close, and open requests must be answered with what is known.
     pub async fn wait_for_drain_deadline(&self) {
-        self.connection.port.drain_deadline.cancelled().await;
+        self.connection.drain_deadline.cancelled().await;
     }
 }
 

@@ -3,12 +3,12 @@
 //! Credits are awaited outside the stream, so that a stalled recipient cannot use up its capacity.
 
 use std::{
-    collections::HashMap,
+    hash::{BuildHasher, RandomState},
     sync::{Arc, Mutex, PoisonError},
     time::Duration,
 };
 
-use bytes::Bytes;
+use hashbrown::HashTable;
 use rubicon_ledger::SignedPayment;
 use rubicon_types::{ShardId, TICK_MS};
 use slab::Slab;
@@ -119,6 +119,8 @@ async fn run_stream(client: Client, shard: ShardId, mut worker: Worker<QueuedPay
 
 struct Entry {
     payment: SignedPayment,
+    /// The hash of the payment's bytes in `tags`.
+    hash: u64,
     claim: Claim,
     waiters: Vec<Waiter>,
 }
@@ -126,7 +128,8 @@ struct Entry {
 /// The payments on one stream, by tag. Callers that send the same bytes share one entry.
 struct UnansweredPayments {
     entries: Slab<Entry>,
-    tags: HashMap<Bytes, usize>,
+    tags: HashTable<usize>,
+    hasher: RandomState,
     shares: StreamShares,
 }
 
@@ -134,7 +137,8 @@ impl UnansweredPayments {
     fn new() -> Self {
         Self {
             entries: Slab::new(),
-            tags: HashMap::new(),
+            tags: HashTable::new(),
+            hasher: RandomState::new(),
             shares: StreamShares::new(MAX_UNANSWERED_BYTES as usize),
         }
     }
@@ -146,7 +150,9 @@ impl UnansweredPayments {
             client_id,
             waiter,
         } = queued;
-        if let Some(tag) = self.tags.get(payment.as_bytes()) {
+        let hash = self.hasher.hash_one(payment.as_bytes());
+        let is_copy = |tag: &usize| self.entries[*tag].payment.as_bytes() == payment.as_bytes();
+        if let Some(tag) = self.tags.find(hash, is_copy) {
             let waiters = &mut self.entries[*tag].waiters;
             if waiters.len() == waiters.capacity() {
                 waiters.retain(|waiter| !waiter.result.is_closed());
@@ -168,7 +174,7 @@ impl UnansweredPayments {
             return None;
         }
         let tag = self.entries.vacant_key();
-        self.tags.insert(payment.as_bytes().clone(), tag);
+        (self.tags).insert_unique(hash, tag, |tag| self.entries[*tag].hash);
         let submission = Submission {
             wait_level: WaitLevel::Debited,
             client: client_id,
@@ -176,6 +182,7 @@ impl UnansweredPayments {
         };
         self.entries.insert(Entry {
             payment,
+            hash,
             claim,
             waiters: vec![waiter],
         });
@@ -184,10 +191,10 @@ impl UnansweredPayments {
 
     /// Answers the callers of `result`, and adds those that wait for its credits to `debits`.
     fn apply_result(&mut self, mut result: PaymentResult, debits: &mut Vec<Debit>) {
-        let entry = self
-            .entries
-            .remove(std::mem::take(&mut result.index) as usize);
-        self.tags.remove(entry.payment.as_bytes());
+        let tag = std::mem::take(&mut result.index) as usize;
+        let entry = self.entries.remove(tag);
+        let occupied = self.tags.find_entry(entry.hash, |other| *other == tag);
+        occupied.expect("each entry has its tag").remove();
         self.shares.remove_claim(&entry.claim);
         if result.reason() == Reason::Unavailable {
             // Only a stream reports missing evidence as a refusal.
