@@ -10,6 +10,7 @@ mod paused_readers;
 mod private_reads;
 mod resends;
 mod statements;
+mod unary_calls;
 
 use std::{net::SocketAddr, num::NonZeroU32};
 
