@@ -46,6 +46,7 @@ use crate::{
     read_access::Authorization,
     request_body::{BodyOutcome, Framing, RequestBody},
     response_body::ResponseBody,
+    shared_writes::SharedWrites,
     shares::Priority,
     streams::StreamExecutor,
 };
@@ -125,7 +126,7 @@ impl ConnectionService {
         result.unwrap_or_else(|| Err(io::Error::other("evicted at a limit")))
     }
 
-    async fn serve_requests(
+    pub async fn serve_requests(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
     ) -> io::Result<()> {
@@ -167,7 +168,8 @@ impl ConnectionService {
             executor.set_next_small(is_small);
             self.clone().handle_request(request, is_small)
         });
-        let mut connection = pin!(builder.serve_connection(TokioIo::new(stream), service));
+        let stream = TokioIo::new(SharedWrites::new(stream));
+        let mut connection = pin!(builder.serve_connection(stream, service));
         // Polling these takes locks that all connections share, so it happens only when one wakes.
         let mut ends = FuturesUnordered::from_iter([async {
             tokio::select! {

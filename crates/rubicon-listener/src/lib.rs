@@ -19,6 +19,7 @@ mod proxies;
 mod read_access;
 mod request_body;
 mod response_body;
+mod shared_writes;
 mod shares;
 mod streams;
 mod tls;
