@@ -71,7 +71,10 @@ semicolon, and 365 to 602 s in those after it. Every audit was clean.
 | HTTP/1.1, 4,000/s | 85.9, 80.4, 81.3; 103.2 | 71.9, 80.1; 104.3, 90.8 | 1,233-1,234; 1,248 | 1,232-1,234; 1,256, 1,239 |
 | A read before each of those: added µs of gateway and collators | 107, 130, 154; 121 | 121, 108; 95, 113 | | |
 
-**70 µs is met on a host that has the cores free, and missed on one that does not.** There, the p99 is missed too, and one gRPC run left 3 of 699,591 payments unsettled.
+Three more runs of the new build alone, on another machine whose vCPUs waited under 3 s, gave 67.5, 65.9 and 64.8 µs for gRPC (p99 1,379 to 1,392 ms), 70.3, 69.1 and 68.6 for JSON
+(1,374 to 1,383 ms), 79.7, 76.3 and 76.0 for HTTP/1.1, and 74, 109 and 100 for a read.
+
+**On a host that has the cores free, gRPC met 70 µs in five runs of five, and JSON in four.** An overloaded host misses it. There, the p99 can be missed too, and one gRPC run left 3 of 699,591 payments unsettled.
 Peak memory fell from 1.6 to 1.3 GiB for gRPC, and from 1.4 to 1.2 for JSON. The read is a difference of two runs, and its spread includes the target of 120 µs.
 
 ### Each change of the second round
