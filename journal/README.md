@@ -549,5 +549,6 @@ A change that replaces a decision's mechanism updates its status.
 | admission | [known-16: a flood into one shard delays unrelated payments](bugs/0.7.0/admission-flood-delays-unrelated-payments.md) |
 | admission | [quota-1: a sender's later payments kept out the one that they waited for](bugs/0.7.0/admission-successors-fill-the-quota.md) |
 | clients | [refunds-1: `rubicon refund` returned more than the payment](bugs/0.7.0/clients-refund-beyond-the-trace.md) |
+| indexer | [indexer-lag-1: indexers fell behind at 450,000 payments/s across sites](bugs/0.7.0/indexer-loads-one-master-block-at-a-time.md) |
 | sites | [sites-2: a failback across regions delays payments to 4.7 s](bugs/0.7.0/sites-slow-failback.md) |
 | sync | [seed-7200589: earlier timeouts lengthen the wait for a silent provider](bugs/0.7.0/sync-timeout-grows-after-timeouts.md) |

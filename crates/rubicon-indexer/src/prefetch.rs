@@ -20,6 +20,8 @@ use crate::{
 
 const MAX_PREFETCHED_MASTER_BLOCKS: usize = 16;
 const MAX_PREFETCHED_MESSAGES: u32 = 600_000;
+/// The most that one master block counts toward that limit, so that two load while one is indexed.
+const MAX_PERMITS_PER_BLOCK: u32 = MAX_PREFETCHED_MESSAGES / 3;
 
 /// A master block that is ready to be indexed.
 pub(crate) struct Prefetched {
@@ -95,7 +97,7 @@ async fn start_loads(
         let requested_height = std::mem::replace(&mut height, master.summary.height + 1);
         let permit = permits
             .clone()
-            .acquire_many_owned(count_messages(&master).min(MAX_PREFETCHED_MESSAGES));
+            .acquire_many_owned(count_messages(&master).min(MAX_PERMITS_PER_BLOCK));
         let permit = permit.await.expect("the semaphore is never closed");
         slot.send(spawn_task(load_blocks(
             history.clone(),

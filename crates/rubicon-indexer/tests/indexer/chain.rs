@@ -235,6 +235,20 @@ impl MockChain {
         self.pending_blocks.extend(blocks);
     }
 
+    /// Finalizes one tick whose headers each claim `message_count` messages. Its blocks do not match them.
+    pub fn finalize_large_headers(&mut self, message_count: u32) {
+        self.build_blocks();
+        let mut blocks = std::mem::take(&mut self.pending_blocks);
+        for block in &mut blocks {
+            block.header.external_count = message_count / 2;
+            block.header.internal_count = message_count / 2;
+        }
+        self.finalize_blocks(&blocks);
+        for (_, queue) in &mut self.shards {
+            queue.insert(self.master_state.height, Arc::default());
+        }
+    }
+
     /// Returns the next block of `shard` and its trace.
     fn build_block(&mut self, shard: ShardId) -> (PaymentsBlock, Bytes) {
         let (config, (state, queue)) = (

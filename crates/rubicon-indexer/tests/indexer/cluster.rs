@@ -1,7 +1,7 @@
 //! A mock replica and collator on loopback, with a real archiver and real indexers.
 
 use std::{
-    collections::HashMap,
+    collections::{BTreeSet, HashMap},
     path::Path,
     sync::{Arc, Mutex},
     time::Duration,
@@ -46,10 +46,12 @@ pub struct Replica {
     pub epoch_starts: Vec<ApprovedEpochStart>,
     /// Master blocks up to this height are pruned.
     pub pruned_height: u64,
+    /// If set, each request for a shard block adds its height here, and is answered as pending.
+    pub withheld_heights: Option<BTreeSet<u64>>,
 }
 
 impl Replica {
-    fn answer_request(&self, request: HistoryRequest) -> Vec<u8> {
+    fn answer_request(&mut self, request: HistoryRequest) -> Vec<u8> {
         let epoch = self
             .epoch_starts
             .last()
@@ -71,6 +73,10 @@ impl Replica {
                 self.state.as_ref().map_or(Answer::Pending, Answer::Found),
             )),
             HistoryRequest::Block { hash, height, .. } => {
+                if let Some(heights) = &mut self.withheld_heights {
+                    heights.insert(height);
+                    return encode(&(epoch, Answer::<()>::Pending));
+                }
                 let absent = Answer::Absent {
                     next_height: height + 1,
                 };

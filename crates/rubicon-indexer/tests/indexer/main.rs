@@ -9,6 +9,7 @@ mod evidence;
 mod faults;
 mod migration;
 mod partitions;
+mod prefetch;
 mod rebuild;
 mod restarts;
 mod statements;
