@@ -249,6 +249,7 @@ A change that replaces a decision's mechanism updates its status.
 | [Full-size runs](measurements/full-size-runs.md) | 150 validators in one site and in five, and one-core machines |
 | [Hard traffic on real processes](measurements/hard-traffic.md) | Goodput under floods, new accounts, forgeries and cards |
 | [The hottest shard, and a slow collator](measurements/hot-shard.md) | Why credits fell behind at 5 million payments/s, and what limits a three-core collator |
+| [One machine: 0.7.0 against 0.6.0](measurements/one-machine-0.7.0-against-0.6.0.md) | CPU per payment, latency and memory in five workloads, on a processor without AVX-512 |
 | [One machine, earlier releases](measurements/one-machine-earlier-releases.md) | The figures of releases 0.1.0 to 0.4.0 |
 | [One-machine targets](measurements/one-machine-targets.md) | The isolation and CPU targets, met and missed |
 | [The rates of the payers, the feed and the relay](measurements/payer-and-feed-rates.md) | The Python and TypeScript payers, and each reader of the feed |
