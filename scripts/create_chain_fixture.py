@@ -239,7 +239,7 @@ def save_receipt(chain: Chain, name: str, *arguments: object) -> str:
     payment_id = json.loads(chain.run_client(*arguments, "--json"))["id"]
     receipt = chain.run_client("receipt", payment_id)
     (chain.directory.parent / f"proofs/{name}.json").write_text(receipt)
-    return payment_id
+    return str(payment_id)
 
 
 def make_delegation_history(chain: Chain, addresses: dict[str, str]) -> None:
