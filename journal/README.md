@@ -243,6 +243,7 @@ A change that replaces a decision's mechanism updates its status.
 | [Baseline](measurements/baseline.md) | The first working commit, against a later one |
 | [Cluster rehearsal](measurements/cluster-rehearsal.md) | The first run on ten machines |
 | [CPU per payment](measurements/cpu-per-payment.md) | Profiles of validators and collators, and what each change gained |
+| [Figures of 0.5.0 and 0.6.0](measurements/figures-of-0.5.0-and-0.6.0.md) | The manual's performance page before 0.7.0, with committees, floods and catch-up |
 | [Final runs of 0.7.0](measurements/final-runs-of-0.7.0.md) | The release at full size, beside 0.6.0; on one-core machines; with a billion accounts |
 | [Five million](measurements/five-million.md) | Up to half of `scale_5m.toml`, and why one-core leaders fall behind on 1,000 machines |
 | [Five times the rated load](measurements/five-times-the-rated-load.md) | The missed target of 750,000 payments/s, and a master chain that stayed late |

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs `rubicon bench` on a local cluster beside busy loops, and prints the stress figures as JSON.
 
-Linux only. The servers use the first of this process's CPUs. See docs/reference/performance.md for the cases.
+Linux only. The servers use the first of this process's CPUs.
+Results: journal/measurements/figures-of-0.5.0-and-0.6.0.md.
 """
 
 import argparse

@@ -36,7 +36,7 @@ slices of its last 48 blocks, up to 256 MiB, for an export that lags.
 
 ## Half of the size, and a quarter again
 
-These are of efb1e97, after the changes for [the hottest shard](hot-shard.md). [The manual](../../docs/reference/performance.md#committees-of-23) has the rows.
+These are of efb1e97, after the changes for [the hottest shard](hot-shard.md). [The page of 0.5.0](figures-of-0.5.0-and-0.6.0.md#committees-of-23) has the rows.
 
 | Target | Result |
 |---|---|

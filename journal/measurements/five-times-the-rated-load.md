@@ -3,7 +3,7 @@
 **Subject:** The missed target of 750,000 payments/s, and a master chain that stayed late
 
 The target was 750,000 payments/s on 150 four-core validators. It was missed: 450,000/s holds, and these validators saturate at about 540,000.
-[The manual](../../docs/reference/performance.md#separate-machines) has the final rows, which are of 87cfe2d. All runs are on Zen 5 and single unless stated, because
+[The page of 0.5.0](figures-of-0.5.0-and-0.6.0.md#separate-machines) has the final rows, which are of 87cfe2d. All runs are on Zen 5 and single unless stated, because
 a minute of the full cluster costs 13 core-hours.
 
 ## Against 0.4.0

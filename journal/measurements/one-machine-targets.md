@@ -3,7 +3,7 @@
 **Subject:** The isolation and CPU targets, met and missed
 
 The isolation and CPU work had targets for one 32-core machine. These runs are on otherwise idle Zen 5 virtual machines, with the methods of
-[the manual](../../docs/reference/performance.md#one-machine). Figures are of ada5827, and those after *then* of 839af4f with the changes of 713dd17 and 4ff9b78, on a second machine.
+[the page of 0.5.0](figures-of-0.5.0-and-0.6.0.md#one-machine). Figures are of ada5827, and those after *then* of 839af4f with the changes of 713dd17 and 4ff9b78, on a second machine.
 Both are slower than the one on which the targets were set: at 500,000/s, 0.4.0 (5743c49) took 28.5 µs there, and 39.0 here.
 Runs are shortened, so first-touch page faults weigh more than in a long one. The first runs at 700,000/s, on 6 cores and at 250,000/s on one shard were profiled for 5 s.
 

@@ -4,7 +4,7 @@
 
 These are the single-machine workloads on efb1e97, on one virtual machine with 32 Zen 5 cores and 125 GiB. Its host withheld up to 12% of the CPU time.
 The only later change to the servers is the [fix of a stall](../reviews/release-check.md#findings) in 5e0e03b. Every audit was clean.
-[The manual](../../docs/reference/performance.md#results) has the rows that are not here.
+[The page of 0.5.0](figures-of-0.5.0-and-0.6.0.md#results) has the rows that are not here.
 
 ## Against earlier releases
 
